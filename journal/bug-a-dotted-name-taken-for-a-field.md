@@ -10,4 +10,4 @@
 
 **Cost.** `--skip address` no longer means a CSV's column `address.city`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried `--columns`, `--rename` and `--type`, and a struct beside a dotted name, which held. In JSON, `--skip a` still leaves out a key `a.b` where there is no `a`, since that is the same column as a field.

@@ -12,4 +12,4 @@ check of L04.
 **Cost.** A file whose footer has a field of the wrong type is refused. The table of fields must follow the library's when that
 learns a new one.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded 700 files with a mistyped field, a huge count or deep nesting in the footer or a page. None ended the process. [A page's header](bug-a-page-that-hides-its-size.md) could be read two ways.

@@ -11,4 +11,4 @@ would load them again.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran eight commands into a closed pipe and into a full disk. [One](bug-a-change-with-a-full-output.md) failed after it had happened.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, lost the replies of an INSERT, an UPDATE behind a comment and a GRANT, with a second coordinator to go to. Those held. [`outcome_unknown`](bug-a-drop-sent-again.md) was still transient.

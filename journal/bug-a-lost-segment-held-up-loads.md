@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, lost every segment of a table, and then grew, corrected, altered and loaded it, beside INSERTs and UPDATEs of another. Those took at most 0.3 s, but
+for one of 4.6 s in a run during which the machine's disk filled up.

@@ -11,4 +11,4 @@ stops what writers make.
 
 **Cost.** One more small read for each page, and that refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, [got past it](bug-a-page-that-hides-its-size.md) with a size that is given twice, and with gzip and Brotli.

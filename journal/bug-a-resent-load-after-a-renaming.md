@@ -10,4 +10,5 @@
 
 **Cost.** A load over HTTP takes an optional `since`, and `/sources` gives `snapshot`. One more request for each table of a restore, and for a load from Python with an id.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, lost the reply to eight kinds of load, and then renamed the table twice, renamed a column, and made another table of the old name. Each counted once, with
+[the fix for columns](bug-a-repeat-after-altered-columns.md). [A bare request](bug-a-bare-resend-after-a-renaming.md) went in twice.

@@ -12,4 +12,4 @@ transactions.
 
 **Cost.** A driver that rolls back after a CREATE that it never committed sees an error.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, rolled back 14 kinds of change. Views, grants and new tables stayed, though with the error. [They are now taken back or refused](bug-a-batch-that-failed-half-way.md).

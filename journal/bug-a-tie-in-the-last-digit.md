@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded 400,000 doubles as Python prints them, half of them with few binary places. Each came back the same.

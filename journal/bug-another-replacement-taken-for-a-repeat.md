@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, followed the interrupted command with a plain load, a whole replacement, a changed file, an undo and a DROP. Each did what it was asked.

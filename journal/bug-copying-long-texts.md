@@ -10,4 +10,4 @@
 
 **Cost.** Rows with over 64 bytes of text take more reads. On a node that is building without a pause, a query that is too large for it waits, where it used to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, copied 400 MB as 16 columns, as texts of 100 KB and as repeated texts, on two workers of 512 MiB. The peak was 324 MiB.

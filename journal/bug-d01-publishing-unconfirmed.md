@@ -10,4 +10,5 @@
 
 **Cost.** One more round trip for each partition when a load is published.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, wiped and restarted holders, and removed staged files, just before the last step, and ran hundreds of loads in parts and
+replacements while workers, coordinators and etcd members were killed and paused. Those held. Files that were damaged in place [did not](bug-staged-rows-that-had-rotted.md).

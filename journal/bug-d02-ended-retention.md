@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, held a retention up, and meanwhile lengthened it, did so with its coordinator paused, made the table again, and renamed it. No row was lost.

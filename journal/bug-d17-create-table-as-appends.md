@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, raced it against replacements and restores, while workers, coordinators and etcd members were killed and paused. Each table had the rows of just one.

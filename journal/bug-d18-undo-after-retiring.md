@@ -10,4 +10,4 @@
 
 **Cost.** Such a retirement takes up to `--history-seconds` longer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, retired both holders, killed one of them and the coordinator, made an undo that needed a replay, and then destroyed the old workers. It held.

@@ -10,4 +10,4 @@
 
 **Cost.** A disk that is merely that slow is passed over too, until the call ends.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, made every `fsync` hang on one worker, whether a witness or not. The first load waited its 60 s and succeeded. A DELETE, a copy, a replacement, a backup and a DROP then took under 3 s each.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, did the same to six other statements and an undo, and paused coordinators under them. [A DROP and a GRANT](bug-a-drop-sent-again.md) failed plainly, and so did [an undo](bug-a-lost-undo-seemed-to-fail.md).

@@ -10,4 +10,4 @@
 
 **Cost.** The files of a dropped or replaced table stay until the cluster has run for 15 minutes more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, undid a replacement after 45 s and three more commands. It worked.

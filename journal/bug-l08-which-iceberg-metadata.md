@@ -11,4 +11,4 @@ the user must name the file.
 
 **Cost.** A few more metadata files are read.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried a longer second table and a rolled-back snapshot, which held, and copies and compressed metadata, [which did not](bug-iceberg-metadata-that-is-not-current.md).

@@ -10,4 +10,4 @@
 
 **Cost.** An INT96 column is read twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put them in a struct, a list and a map, before 1970, and under `--rename`. Each was refused. Any `--type` for the column drops them, even `VARCHAR`, as the manual allows.

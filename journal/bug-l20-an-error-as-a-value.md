@@ -12,4 +12,4 @@ protocol, is escaped.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, selected, cast, joined to text and copied infinite dates, and years BC and beyond 200,000. Each gave its value or failed the query.

@@ -11,4 +11,4 @@ is still read.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, renamed the column first, and tried `--where` on it alone and `--merge-schema`. Each was refused.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, wrote logs with swapped names and ids, a column that was dropped and added again, and mapped partitions. Those held. [A partition of NULLs](bug-a-delta-partition-of-nulls.md) did not.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded 600 MB of them as a dictionary type, in a struct, in a list, as binary and in delta encoding. Each was loaded.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave such names in JSON, in Parquet, in wide characters and to a table, and listed them. Nothing panicked.

@@ -11,4 +11,4 @@ table loaded rows that had been overwritten.
 
 **Cost.** The real path of each local file is looked up.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried links to files, `..`, `file://`, a circle, a link named before its folder in a later sync, and a folder of links to a Delta table's files. No link brought rows twice.

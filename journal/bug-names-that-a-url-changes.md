@@ -13,4 +13,4 @@ tests/defects/test_durability.py.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded, from the command line and Python, and restored 16 names with slashes, dots, escapes and line breaks. All held. A load whose id is `.`, `..` or empty cannot be undone, and the command fails.

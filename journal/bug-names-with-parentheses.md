@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, [swapped them under a statement with a parameter](bug-names-with-parentheses-and-parameters.md).

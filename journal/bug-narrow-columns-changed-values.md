@@ -11,4 +11,4 @@ pandas period became 672 in a list, as text, and as a Flight parameter, which al
 
 **Cost.** Leading zeros need `--type` to go into any column of numbers.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 31 values from CSV, JSON and Parquet. [One](bug-a-whole-number-with-a-point.md) got through. A number with an exponent is still taken for a float, and rounded.

@@ -12,4 +12,4 @@ the rows. That load cannot be undone.
 
 **Cost.** The route is `PUT /v1/loads/ID/receipts`. The receipts of a table whose restore is given up stay in the catalog.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, killed a restore at each of three requests, and its coordinator too, then ran three restores at once, and restored a backup of the result. The job counted once each time.

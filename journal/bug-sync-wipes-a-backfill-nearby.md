@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried seven more places for a backfill, kept and removed, beside folders and patterns. Those held, and [files named one by one](bug-sync-of-files-named-one-by-one.md) did not.

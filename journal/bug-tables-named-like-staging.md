@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried a view, IF NOT EXISTS, a rename, a load and a replacement, which were refused, and near misses of the name, which were backed up and restored.

@@ -10,4 +10,4 @@
 
 **Cost.** Such an undo needs that earlier load to be in history still, and is refused otherwise.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, had three writers load, replace, correct and undo at random in one table, each against a model, while workers, coordinators and etcd members were killed and paused. No row differed.

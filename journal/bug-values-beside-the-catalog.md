@@ -12,4 +12,4 @@ Comparisons and functions of text are answered again.
 
 **Cost.** Those refusals.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, [got past the guard](bug-numbers-beside-the-catalog.md) with subqueries, a sum and a qualified cast.

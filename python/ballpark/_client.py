@@ -264,7 +264,9 @@ class Query:
                     if give_up_at
                     else failures >= LAPS * len(self._coordinators)
                 )
-                # A coordinator's own refusal comes before any work.
+                if not repeatable and error.code in ("outcome_unknown", "catalog_full"):
+                    raise Error(error.code, str(error)) from error
+                # Any other refusal of a coordinator's own comes before any work.
                 never_began = isinstance(error.__cause__, ConnectionRefusedError) or error.code != "unreachable"
                 if not repeatable and error.code == "unreachable" and (has_begun or not never_began):
                     advice = "it may have taken effect, so look before you run it again"

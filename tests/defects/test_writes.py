@@ -11,7 +11,7 @@ import ballpark
 import pyarrow as pa
 import pytest
 from harness import BINARY, Refused, eventually
-from test_durability import copies_by_segment, count, destroy, held, ids, parquet, peak_mib, publishing, status
+from test_durability import copies_by_segment, count, count_or_none, data_dir, destroy, held, ids, parquet, peak_mib, publishing, status
 
 
 def tables(cluster):
@@ -37,6 +37,41 @@ def test_D01_staged_rows_that_lost_a_copy_get_another_before_they_are_acknowledg
     assert count(cluster) == 300_000
     # A compaction may have been under way, so only those that the table has are counted.
     assert sum(len(holders) >= 2 for holders in found.values()) >= status(cluster)["tables"][0]["segments"]
+
+
+@pytest.mark.parametrize("rotten", [1, 2])
+def test_D01_staged_rows_that_have_rotted_replace_no_sound_ones(up, rotten):
+    cluster = up("--workers 2 --copies 2")
+    cluster.load("t", ids(0, 10))
+    old = copies_by_segment(cluster)
+    with held(cluster, "load", "t", parquet(cluster, "new.parquet", ids(0, 1000)), "--replace", at=publishing) as (load, release):
+        [segment] = copies_by_segment(cluster).keys() - old.keys()
+        files = [data_dir(cluster, f"worker-{n}") / "segments" / segment for n in range(2)]
+        sound = files[0].read_bytes()
+        for path in files[:rotten]:
+            with open(path, "r+b") as file:
+                file.seek(len(sound) // 3)
+                file.write(b"rot" * 20)
+        release()
+    assert count_or_none(cluster) == (1000 if rotten == 1 else 10)
+    assert rotten == 2 or files[0].read_bytes() == sound
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_D26_a_drop_that_may_have_taken_effect_says_so_and_is_not_sent_again(up, client):
+    """The catalog cannot be read for a while, just after it has taken the DROP."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1))
+    unreadable = cluster.dir / f"catalog/entries/{status(cluster)['snapshot'] + 2}"
+    unreadable.mkdir()
+    if client == "command":
+        said = cluster.run("query", "DROP TABLE t", check=False).stderr
+    else:
+        with pytest.raises(ballpark.Error) as raised:
+            ballpark.Client(cluster.urls, cluster.token).query("DROP TABLE t").exact()
+        said = "" if raised.value.transient else str(raised.value)
+    unreadable.rmdir()
+    assert "t" not in tables(cluster) and "may have taken effect" in said
 
 
 def test_D02_a_retention_that_is_held_up_counts_back_from_the_rows_that_are_there_afterwards(up):

@@ -216,8 +216,7 @@ impl Client {
             Ok(Ok(reply)) => {
                 let reply = timeout(patience, unless_refused(coordinator, reply)).await;
                 let reply = reply.unwrap_or_else(|_| Err(coordinator.silent()));
-                // A coordinator's own refusal comes before any work. A proxy's may come after it.
-                (!reply.as_ref().is_err_and(|error| error.code != "unreachable"), reply)
+                (!reply.as_ref().is_err_and(|error| !IN_DOUBT.contains(&error.code.as_str())), reply)
             }
         };
         let updates = Box::pin(try_stream! {
@@ -315,6 +314,9 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'
 fn retry_backoff() -> Backoff {
     Backoff::new(RETRY_PAUSE, LONGEST_RETRY_PAUSE)
 }
+
+/// A coordinator's refusal comes before any work, unless it has one of the first two codes. A proxy's may come after it.
+const IN_DOUBT: [&str; 3] = ["outcome_unknown", "catalog_full", "unreachable"];
 
 /// For the failure of a change that has been sent.
 pub(super) fn may_have_happened(error: Error) -> Error {

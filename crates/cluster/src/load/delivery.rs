@@ -69,6 +69,8 @@ pub(crate) struct Delivery<'a, F> {
     /// The catalog's version when it began.
     since: u64,
     is_optional: bool,
+    /// Whether holders check every byte before they say that they have a segment.
+    distrusts: bool,
     /// Whether a commit has had no reply.
     is_in_doubt: AtomicBool,
     parcels: Mutex<Vec<Parcel>>,
@@ -94,6 +96,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             table,
             since,
             is_optional: false,
+            distrusts: false,
             is_in_doubt,
             parcels,
             builds,
@@ -106,6 +109,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     pub fn optional(mut self) -> Self {
         self.is_optional = true;
+        self
+    }
+
+    pub fn distrusting(mut self) -> Self {
+        self.distrusts = true;
         self
     }
 
@@ -280,8 +288,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 break;
             }
             homes.iter().for_each(|home| self.note_litter(home, parcel));
-            let keep =
-                Keep { segments: known.located(snapshot), distrust: false, is_optional: self.is_optional };
+            let keep = Keep {
+                segments: known.located(snapshot),
+                distrust: self.distrusts,
+                is_optional: self.is_optional,
+            };
             let replies = join_all(homes.iter().map(|home| self.fleet.call(home, &keep))).await;
             for (home, reply) in homes.into_iter().zip(replies) {
                 match reply {

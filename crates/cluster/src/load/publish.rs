@@ -63,6 +63,7 @@ impl Coordinator {
                 new_files_only,
                 confirmed: Default::default(),
             };
+            self.verify_staged(&publication.staging).await?;
             match &replacing {
                 Some(replacing) => self.replace(publication, replacing).await,
                 None => self.append_staged(&publication).await,
@@ -111,6 +112,19 @@ impl Coordinator {
             ..Besides::default()
         };
         self.correct(&plan, besides).await.map(|_| true)
+    }
+
+    /// Copies that were made days ago may have rotted. This mends them, and fails if it cannot. It reads them all, so it is done
+    /// once, and not at each attempt to commit.
+    async fn verify_staged(&self, staging: &str) -> Result<()> {
+        let staged = self.catalog.known().table(staging)?.definition();
+        let delivery = || Delivery::new(self, &self.loads.uncommitted, staged.clone()).distrusting();
+        let verify = || async {
+            let (snapshot, delivery) = (self.catalog.latest().await?, delivery());
+            snapshot.table(staging)?.segments.by_holders().for_each(|alike| delivery.adopt(alike, &snapshot));
+            delivery.confirm(&snapshot).await.map(drop)
+        };
+        delivery().patiently(verify).await
     }
 
     /// Step 3 of a delivery, for rows that were staged any time ago. The catalog lists a holder long after it is lost.

@@ -8,6 +8,7 @@ use ballpark_catalog::{AccessChange, Change, Definition, Projection, QUERY_HISTO
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
+use super::write::with_advice;
 use crate::{Caller, Coordinator, Role};
 
 pub(super) enum Query {
@@ -105,21 +106,21 @@ impl Coordinator {
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
                 caller.require(Role::Loader, "create tables")?;
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                match self.define(Change::CreateTable(table)).await {
+                match self.define(Change::CreateTable(table)).await.map_err(with_advice) {
                     Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
                     created => created.map(|_| format!("created {name}"))?,
                 }
             }
             Statement::DropTable { name, if_exists } if !analyze => {
                 caller.require(if is_staging(&name) { Role::Loader } else { Role::Admin }, "drop tables")?;
-                match self.define(Change::DropTable { name: name.clone() }).await {
+                match self.define(Change::DropTable { name: name.clone() }).await.map_err(with_advice) {
                     Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
             }
             Statement::Access(change) => {
                 let warnings = self.unknown_relations(&change);
-                self.define(Change::Access(change)).await?;
+                self.define(Change::Access(change)).await.map_err(with_advice)?;
                 return Ok(Query::Answered(lines("result", ["done".into()].into_iter().chain(warnings))));
             }
             _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),

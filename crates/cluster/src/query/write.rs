@@ -56,7 +56,7 @@ impl Run {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
             Write::Define { change, outcome } => {
-                coordinator.define(change.clone()).await.map(|()| outcome.clone())
+                coordinator.define(change.clone()).await.map(|()| outcome.clone()).map_err(with_advice)
             }
             Write::Correct(plan) => {
                 let besides = Besides { has_client: Some(Arc::new(has_client)), ..Besides::default() };
@@ -114,7 +114,7 @@ fn counted(rows: u64) -> String {
     format!("{rows} {}", if rows == 1 { "row" } else { "rows" })
 }
 
-fn with_advice(error: Error) -> Error {
+pub(super) fn with_advice(error: Error) -> Error {
     match error.code.as_str() {
         "outcome_unknown" | "catalog_full" => {
             error.during("it may have taken effect, so look before you run it again")
