@@ -17,4 +17,4 @@ nothing can tell, and new workers do found a new cluster. The old ones then refu
 has one more file, `cluster-id`.
 
 **Who tried to break it.** A second engineer, who did not write it, started three coordinators on empty disks without the flag, on each kind of
-catalog, which served within 5 s. The case that nothing can tell is real, and has a test that is expected to fail.
+catalog, which served within 5 s. The case that nothing can tell is real, and [has been fixed since](bug-d10-founding-with-every-old-disk-down.md).

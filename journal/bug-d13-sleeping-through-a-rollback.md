@@ -8,7 +8,7 @@ answered without the load for good.
 **Fix.** Before a change is acknowledged, the other coordinators are made to read it, or given 1.2 s to. A coordinator that has
 not read the log for that long has *lapsed*, and its catalog holds back every answer and commit until another coordinator or the
 workers have vouched for it. A mirror that is announced to be longer than the log is caught up with at any time. After a lapse it
-also checks that the log still has the last entry that it read, and not another of that number. One gap remains, as long as the
+also checks that the log still has the last entry that it read, and not another of that number. [One gap remained](bug-d13-a-coordinator-that-was-not-told.md), as long as the
 half second between announcements: a coordinator that reads the catalog, but is cut off from the one that acknowledges.
 
 **Test.** `test_D13_*` in tests/defects, of which one asks at the instant of waking.

@@ -16,4 +16,4 @@ does not serve unless another is serving. One that lapses does not either, unles
 or all the others answer. `--trust-catalog` chooses the other way.
 
 **Who tried to break it.** A second engineer, who did not write it, started clusters of four shapes with each worker missing in turn, and each
-answered. The rollback of a witness together with the catalog is not seen, and has a test that is expected to fail.
+answered. The rollback of a witness together with the catalog was not seen, and [now is, wherever it can be](bug-d14-a-witness-rolled-back.md).

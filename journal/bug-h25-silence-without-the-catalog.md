@@ -13,4 +13,4 @@ refuses nothing. PostgreSQL and Flight clients cannot move to another coordinato
 **Cost.** A loss of quorum for between 1.2 s and 5 s now refuses queries that used to wait it out.
 
 **Who tried to break it.** A second engineer, who did not write it, paused and killed each member in turn under queries and DDL, and none was
-refused. The wait of a PostgreSQL client has a test that is expected to fail.
+refused. The wait of a PostgreSQL client [has been fixed since](bug-h25-other-clients-and-no-leader.md).

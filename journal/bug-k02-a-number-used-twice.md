@@ -15,4 +15,4 @@ Its token is then refused ([R01](bug-r01-a-token-over-other-rows.md)).
 **Cost.** The first query on each coordinator after a commit waits for one call to the witnesses.
 
 **Who tried to break it.** A second engineer, who did not write it, showed a snapshot with every witness down and lost the catalog. Its number
-was used again, as is said above, which has a test that is expected to fail.
+was used again, as is said above, which [has been fixed since](bug-k02-a-number-shown-unwitnessed.md).

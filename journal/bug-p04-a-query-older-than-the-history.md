@@ -12,4 +12,4 @@ are really gone still end the query.
 
 **Cost.** A new call between nodes, made only while a query is held up. An old query whose last holder stays silent waits, as in any outage.
 
-**Who tried to break it.** A second engineer, who did not write it, showed that such a query cannot be resumed once its coordinator is lost. That is open, and has a marked test in `test_promises.py`.
+**Who tried to break it.** A second engineer, who did not write it, showed that such a query cannot be resumed once its coordinator is lost. That [has been fixed since](bug-a-reader-that-was-forgotten.md).

@@ -16,4 +16,4 @@ fix it failed in 3 runs of 7.
 **Who tried to break it.** A second engineer, at `b4997f4`, held a load up, and exported it through the coordinator that did not lead, with 2 s of history.
 All 3 million rows came 15 s after a DROP, after a `--replace`, and after a DROP and a kill of the leader. After the DROP the files went once the export had ended.
 **One trial broke it:** with the exporting coordinator paused for 6 s, the files were swept and the export broke off, since `in_use` counts only
-coordinators that answer. The client saw a broken stream, and no wrong rows. Each was tried once.
+coordinators that answer. The client saw a broken stream, and no wrong rows. Each was tried once. That [has been fixed since](bug-a-reader-that-was-forgotten.md).

@@ -1,21 +1,28 @@
 """Catalogs that are old, empty or damaged, and the mirrors that they catch up from."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import psycopg
 import pytest
 from harness import BINARY, Refused, eventually
 from test_durability import count, count_or_none, data_dir, destroy, ids, keep_catalog, parquet, status
+from test_liveness import cut  # noqa: F401
 
 WORKERS = ["worker-0", "worker-1", "worker-2"]
+CREDENTIALS = ["authority.pem", "node.pem", "node.key"]
 SHORT_HISTORY = "--coordinator-flag=--history-seconds=1"
 
 
@@ -371,30 +378,150 @@ def test_up_starts_a_node_that_was_killed_and_has_yet_to_let_go_of_its_files(up)
     assert count(cluster) == 1000
 
 
-@pytest.mark.xfail
-def test_a_workers_files_are_not_enough_to_be_a_coordinator(up):
-    """Its certificate is a coordinator's, and its mirror is a catalog. The tokens are the thief's own."""
-    cluster = up()
-    cluster.load("t", ids(0, 1000))
+@contextlib.contextmanager
+def thief(cluster, *flags):
+    """A coordinator on a worker's mirror and credentials. The rest of what it needs is the thief's own. Yields how to ask it."""
     stolen = cluster.folder / "stolen"
-    shutil.copytree(mirror(cluster, "worker-0"), stolen / "catalog")
-    for file in ("authority.pem", "node.pem", "node.key"):
+    token = json.loads(cluster.run("credentials", "--dir", stolen).stdout)["admin"]
+    shutil.copytree(mirror(cluster, "worker-0"), stolen / "data/catalog")
+    for file in CREDENTIALS:
         shutil.copy(cluster.dir / "credentials" / file, stolen)
-    token = cluster.run("token", "thief", "--role", "admin", "--file", stolen / "tokens").stdout.strip()
     with socket.create_server(("127.0.0.1", 0)) as free:
         clients = f"127.0.0.1:{free.getsockname()[1]}"
-    flags = f"--name=thief --data-dir={stolen} --credentials={stolen} --listen=127.0.0.1:0 --clients={clients}"
-    with subprocess.Popen([BINARY, "coordinator", *flags.split()], stdout=subprocess.PIPE) as thief:
+    own = f"--name=thief --data-dir={stolen}/data --credentials={stolen} --listen=127.0.0.1:0 --clients={clients}"
+    with subprocess.Popen([BINARY, "coordinator", *own.split(), *flags], stdout=subprocess.PIPE) as process:
         try:
-            thief.stdout.read(1)
-            assert count_or_none(cluster, url=f"http://{clients}", token=token) is None
+            assert process.stdout.read(1)
+            yield {"url": f"http://{clients}", "token": token}
         finally:
-            thief.kill()
+            process.kill()
+
+
+def test_a_workers_files_are_not_enough_to_be_a_coordinator(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    with thief(cluster, "--trust-catalog") as asking:
+        assert count_or_none(cluster, seconds=5, **asking) is None
+    assert count(cluster) == 1000
+
+
+def test_a_worker_cannot_change_the_catalog_by_way_of_its_mirror(up):
+    cluster = up("--workers 3 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    for name in WORKERS:
+        cluster.kill(name)
+    with thief(cluster, "--trust-catalog") as asking, pytest.raises(Refused, match="outcome_unknown"):
+        cluster.sql("DROP TABLE t", **asking)
+    shutil.copytree(cluster.folder / "stolen/data/catalog", mirror(cluster, "worker-0"), dirs_exist_ok=True)
+    cluster.start("worker-0")
+    assert [table["name"] for table in status(cluster)["tables"]] == ["t"]
+    eventually(lambda: "forged_mirror" in cluster.log("worker-0") or "has signed" in cluster.log("worker-0"))
+
+
+def test_credentials_from_before_the_roles_serve_or_say_what_to_add(up):
+    """They have one authority in each file. A worker on another machine has only the first."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    keys, alone, end = cluster.dir / "credentials", cluster.folder / "alone", "-----END CERTIFICATE-----\n"
+    (keys / "authority.pem").write_text((keys / "authority.pem").read_text().split(end)[0] + end)
+    cluster.manage("up")
+    assert count(cluster) == 1000
+
+    alone.mkdir()
+    for file in CREDENTIALS:
+        shutil.copy(keys / file, alone)
+    flags = f"--name=far --host=far --data-dir={alone}/data --credentials={alone} --listen=127.0.0.1:0"
+    worker = ["worker", *flags.split(), f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}"]
+    assert "append to it the file catalog/authority.pem" in cluster.run(*worker, check=False, timeout=20).stderr
+    with (alone / "authority.pem").open("a") as authorities:
+        authorities.write((keys / "catalog/authority.pem").read_text())
+    with subprocess.Popen([BINARY, *worker], stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.read(1)
+        finally:
+            process.kill()
+
+
+def photograph(cluster, names):
+    """Copies the embedded catalog and these nodes' folders, of a cluster that is down. Returns a function that puts them back."""
+    folders = [cluster.dir / "catalog", *(data_dir(cluster, name) for name in names)]
+    for folder in folders:
+        shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+
+    def put_back():
+        for folder in folders:
+            shutil.rmtree(folder)
+            (cluster.folder / f"old-{folder.name}").rename(folder)
+
+    return put_back
+
+
+@pytest.mark.parametrize("remembers", ["the_coordinator", "another_coordinator", "other_workers"])
+def test_D14_any_node_that_was_told_of_a_load_keeps_a_rolled_back_witness_from_vouching(up, remembers):
+    cluster = up("--workers 4 --copies 2 --coordinators 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    workers = sorted([*WORKERS, "worker-3"], key=lambda name: newest(mirror(cluster, name)))
+    others, (rolled_back, lost) = workers[:2], workers[2:]
+    spared = {"the_coordinator": ["coordinator-0"], "another_coordinator": ["coordinator-1"], "other_workers": others}
+    put_back = photograph(cluster, set(cluster.nodes) - {lost, *spared[remembers]})
+    cluster.manage("up")
+    cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), env={"BALLPARK_URL": cluster.urls[0]})
+    cluster.manage("down")
+    put_back()
+    for name in ["coordinator-1"] * (remembers == "another_coordinator") + ["coordinator-0", rolled_back, *others]:
+        cluster.start(name)
+    eventually(lambda: listens(cluster))
+    with pytest.raises(Refused, match=f"lacks changes that were acknowledged.*start {lost}"):
+        count(cluster)
+    cluster.start(lost)
+    assert eventually(lambda: count_or_none(cluster), 30) == 1005
+
+
+def test_D14_a_load_that_every_witness_has_forgotten_is_given_up_only_on_the_operators_word(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    put_back = photograph(cluster, WORKERS)
+    cluster.manage("up")
+    cluster.load("t", ids(1000, 1005))
+    cluster.manage("down")
+    put_back()
+    for name in cluster.nodes:
+        cluster.start(name)
+    eventually(lambda: listens(cluster))
+    with pytest.raises(Refused, match="lacks changes that were acknowledged.*--trust-catalog"):
+        count(cluster)
+    for flags in (["--trust-catalog"], []):
+        cluster.manage("down")
+        change_node(cluster, "coordinator-0", flags=flags)
+        cluster.manage("up")
+        assert count(cluster) == 1000
+
+
+def test_D13_a_coordinator_that_could_not_be_told_of_a_load_hears_of_it_from_the_workers(up):
+    """No node reaches the second coordinator. Between two of its reads, a row is acknowledged and the catalog put back."""
+    cluster = up("--workers 3 --coordinators 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("coordinator-1")
+    change_node(cluster, "coordinator-1", port=0, flags=["--layout=fixed", "--advertise=127.0.0.1:1"])
+    cluster.manage("up")
+    put_back = keep_catalog(cluster)
+    assert count(cluster, url=cluster.urls[1]) == 1000
+    cluster.pause("coordinator-1")
+    cluster.sql("INSERT INTO t VALUES (1000, 0)")
+    cluster.pause("coordinator-0")
+    put_back()
+    cluster.resume("coordinator-1")
+    assert count_or_none(cluster, url=cluster.urls[1]) in (1001, None)
+    assert eventually(lambda: count_or_none(cluster, url=cluster.urls[1]), 30) == 1001
 
 
 @pytest.mark.xfail
 def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up):
-    """Every disk that is up is just as it would be had there been no load, and one host is down."""
+    """Every disk that is up is just as it would be had there been no load, and one host is down. The coordinator's own is
+    rolled back too, and the third worker was down for the load. journal/bug-d14-a-witness-rolled-back.md shows why it stays."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
@@ -415,7 +542,6 @@ def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_a
     assert count_or_none(cluster) in (1005, None)
 
 
-@pytest.mark.xfail
 def test_no_cluster_is_founded_unasked_while_every_disk_that_knows_of_the_old_one_is_down(up):
     cluster = up()
     cluster.load("t", ids(0, 1000))
@@ -430,23 +556,59 @@ def test_no_cluster_is_founded_unasked_while_every_disk_that_knows_of_the_old_on
         eventually(lambda: listens(cluster) and status(cluster)["catalog_answers"], 30)
 
 
-@pytest.mark.xfail
-def test_a_snapshot_that_was_shown_while_the_witnesses_were_down_keeps_its_number(up):
+def test_D10_nor_is_a_catalog_from_before_the_first_worker_taken_for_a_new_one(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    for name in ("coordinator-0", "worker-0"):
+        destroy(cluster, name)
+    for name in WORKERS[1:]:
+        cluster.kill(name)
+    for entry in (cluster.dir / "catalog/entries").iterdir():
+        if entry.name not in ("1", "2"):
+            entry.unlink()
+    for name in ("coordinator-0", "worker-0"):
+        cluster.start(name)
+    time.sleep(5)
+    eventually(lambda: listens(cluster))
+    with pytest.raises(Refused, match="no_workers.*--new-cluster"):
+        cluster.sql("SHOW TABLES")
+    cluster.manage("up")
+    assert count(cluster) == 1000
+
+
+def test_D10_a_cluster_whose_first_start_failed_is_still_new(tmp_path):
+    def manage(*words):
+        return subprocess.run([BINARY, "cluster", *words, "--dir", tmp_path], capture_output=True, timeout=60).returncode
+
+    try:
+        assert manage("up", "--workers=1", "--coordinator-flag=--misspelt") != 0
+        (tmp_path / "cluster.json").write_text((tmp_path / "cluster.json").read_text().replace("--misspelt", "--away-seconds=9"))
+        assert manage("up") == 0
+        assert "is_new" not in (tmp_path / "cluster.json").read_text()
+    finally:
+        manage("down")
+
+
+@pytest.mark.parametrize("loss", ["catalog", "machine", "rollback", "machine_of_a_long_tail"])
+def test_a_snapshot_that_was_shown_while_the_witnesses_were_down_keeps_its_number(up, loss):
+    """The coordinator remembers it, or a worker that was up does, or else the catalog skips some numbers after its loss."""
     cluster, sql = up(), "SELECT COUNT(*) FROM t WHERE id % 7 <> 9"
     cluster.load("t", ids(0, 1000))
-    for name in WORKERS:
+    put_back, is_long = keep_catalog(cluster), loss == "machine_of_a_long_tail"
+    for name in WORKERS[is_long:]:
         cluster.kill(name)
-    for _ in range(12):
-        cluster.last("CREATE OR REPLACE VIEW v AS SELECT * FROM t")
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(cluster.last, ["CREATE OR REPLACE VIEW v AS SELECT * FROM t"] * (84 if is_long else 12)))
     shown = next(cluster.updates(sql))["snapshot"]
     cluster.kill("coordinator-0")
-    shutil.rmtree(cluster.dir / "catalog")
+    if loss.startswith("machine"):
+        shutil.rmtree(data_dir(cluster, "coordinator-0"))
+    put_back() if loss == "rollback" else shutil.rmtree(cluster.dir / "catalog")
     cluster.manage("up")
     cluster.load("t", ids(1000, 1005))
     assert cluster.last(sql)["snapshot"] > shown
 
 
-@pytest.mark.xfail
 def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
     cluster = up("--workers 2 --catalog etcd")
     cluster.load("t", ids(0, 1000))
@@ -459,3 +621,46 @@ def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
         with pytest.raises(psycopg.Error):
             db.execute("SELECT COUNT(*) FROM t")
         assert time.monotonic() - began < 1.5
+
+
+def test_H25_members_that_answer_and_have_no_leader_do_not_keep_a_client_in_silence(cut, up):  # noqa: F811
+    cluster = up("--workers 2 --catalog etcd")
+    cluster.load("t", ids(0, 1000))
+    peers = ", ".join(str(node["port"] + 1) for node in cluster.nodes.values() if node["role"] == "catalog")
+    drops = f"tcp dport {{ {peers} }} drop; tcp sport {{ {peers} }} drop;"
+    rules = f"table inet t {{ chain cuts {{ type filter hook input priority 0; {drops} }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    began = time.monotonic()
+    with pytest.raises(Refused, match="catalog_unavailable"):
+        count(cluster)
+    assert time.monotonic() - began < 2
+
+
+def test_a_coordinator_that_stops_waits_for_its_upkeep(up):
+    """A thread that outlived the runtime would panic at its next timer. This one is held still, as a busy machine might."""
+    cluster, ptrace = up("--workers 1"), ctypes.CDLL(None).ptrace
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    pid = cluster.nodes["coordinator-0"]["pid"]
+    eventually(lambda: "leading upkeep" in cluster.log("coordinator-0"))
+    # The threads that it has started bear its name.
+    upkeep = min(
+        (int(task.joinpath("stat").read_text().split()[21]), int(task.name))
+        for task in Path(f"/proc/{pid}/task").iterdir()
+        if name_of(task) == "upkeep"
+    )[1]
+    assert ptrace(seize, upkeep, None, None) == 0 and ptrace(interrupt, upkeep, None, None) == 0
+    os.waitpid(upkeep, any_thread)
+    try:
+        os.kill(pid, signal.SIGINT)
+        time.sleep(4)
+        assert cluster.alive("coordinator-0")
+    finally:
+        if ptrace(detach, upkeep, None, None) != 0:
+            os.waitpid(upkeep, any_thread)
+    eventually(lambda: not cluster.alive("coordinator-0"))
+    assert "panicked" not in cluster.log("coordinator-0")
+
+
+def name_of(task):
+    with contextlib.suppress(OSError):
+        return (task / "comm").read_text().strip()

@@ -248,10 +248,7 @@ def test_P09_a_query_whose_files_no_worker_has_does_not_wait_for_ever(up, withou
     assert update["error"]["code"] == "snapshot_gone", update
 
 
-@pytest.mark.xfail(raises=Refused)
 def test_a_query_older_than_the_history_can_be_resumed_when_its_coordinator_is_lost(up):
-    """It is refused with `snapshot_gone`, though it was running a moment before and the workers have all its files. Only the
-    coordinator that ran it still knew which segments its snapshot has: the log is not held back for running queries."""
     cluster = up("--workers 2 --coordinators 2 --copies 1 --layout fixed --coordinator-flag=--history-seconds=2")
     cluster.load("events", "SELECT i AS id, i % 7 AS amount FROM range(600000) t(i)", "--shard-key id")
     cluster.load("other", "SELECT 1 AS id")

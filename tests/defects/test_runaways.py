@@ -217,7 +217,6 @@ def test_a_window_ordered_by_a_long_text_spills(start):
     assert cluster.sql(sql) == [[400_000]]
 
 
-@pytest.mark.xfail(strict=False)
 def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start):
     cluster = start("--workers 2 --coordinators 2 --layout fixed --coordinator-flag=--history-seconds=2 --coordinator-flag=--memory=512")
     cluster.load("u", "SELECT 1 AS id")

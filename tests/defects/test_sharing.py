@@ -768,9 +768,7 @@ def test_S37_a_revoked_token_does_not_keep_its_places_by_never_being_idle(up):
             held.enter_context(postgres(cluster, bo))
 
 
-@pytest.mark.xfail
 def test_a_workers_certificate_does_not_list_everybodys_queries(up):
-    """Coordinators have the same certificate, so they believe whatever caller its holder names."""
     cluster = up(ONE)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
     keys, address = cluster.dir / "credentials", json.load(cluster.http("GET", "/v1/status"))["coordinators"][0]["address"]
@@ -787,4 +785,4 @@ def test_a_workers_certificate_does_not_list_everybodys_queries(up):
         framed = struct.pack(">BI", 0, len(an_admin)) + an_admin
         told = subprocess.run([*curl, f"https://{address}/ballpark.Node/running"], input=framed, capture_output=True, timeout=60)
         assert b"private" in cluster.http("GET", "/v1/status").read()
-    assert told.returncode == 0 and b"private" not in told.stdout
+    assert told.returncode == 0 and b"private" not in told.stdout and b"does not allow" in told.stdout

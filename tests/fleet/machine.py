@@ -44,6 +44,7 @@ class Machine:
                 partitions=plan.partitions,
                 copies=plan.copies,
                 allow_source="s3://lake",
+                **({} if (self.data / "coordinator").exists() else {"new_cluster": True}),
             )
         for port, worker in enumerate(self._workers(), WORKER_PORT):
             self._node(worker, **self._address(port), host=self.name, join=at(COORDINATOR_PORT), **self._share())

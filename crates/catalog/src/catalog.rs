@@ -6,21 +6,25 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
+use tokio::time::sleep;
 
 use crate::follower::{Follower, aside};
-use crate::history::{History, decode, encode};
-use crate::log::Log;
+use crate::history::{History, Lasting, decode, encode};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
+use crate::log::{Log, Tail};
 use crate::mirror::forked;
-use crate::{Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Receipt, Snapshot, Standing, Swap, rules};
+use crate::signature::Place;
+use crate::{
+    Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Receipt, Signer, Snapshot, Standing, Swap, rules,
+};
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 /// A reader in a hurry looks for the log's members after the first of these, and gives them the second to answer.
 const HURRY: (Duration, Duration) = (Duration::from_millis(700), Duration::from_millis(500));
-/// No election takes so long.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
+/// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
+const MOST_HELD_BACK: u64 = 10_000;
 
 #[derive(Clone)]
 pub enum Backend {
@@ -60,6 +64,7 @@ impl Backend {
 pub struct Catalog {
     log: Arc<dyn Log>,
     follower: Follower,
+    signer: Signer,
     /// This coordinator's commits take turns, so that they race only with other coordinators'.
     turn: tokio::sync::Mutex<()>,
     /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
@@ -74,8 +79,8 @@ impl Catalog {
     }
 
     /// Reads the catalog, which may be empty. It answers only while its [`Standing`] is kept confirmed.
-    pub async fn open_in_doubt(backend: &Backend) -> Result<Self> {
-        let catalog = Self::over(backend.connect().await?);
+    pub async fn open_in_doubt(backend: &Backend, signer: Signer) -> Result<Self> {
+        let catalog = Self { signer, ..Self::over(backend.connect().await?) };
         catalog.unconfirmed().await?;
         catalog.standing().watch();
         Ok(catalog)
@@ -96,6 +101,14 @@ impl Catalog {
         self.append(Change::Coordinator { name: name.into(), address: address.into() }, false).await.map(drop)
     }
 
+    /// Commits entries that change nothing, until the log has gone beyond this version.
+    pub async fn skip_past(&self, version: u64) -> Result<()> {
+        while self.known().version <= version {
+            self.append(Change::Sweep { horizon: 0 }, false).await?;
+        }
+        Ok(())
+    }
+
     pub fn standing(&self) -> &Standing {
         self.follower.standing()
     }
@@ -104,7 +117,7 @@ impl Catalog {
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
         let (turn, mending) = Default::default();
-        Self { follower: Follower::new(log.clone()), log, turn, mending }
+        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending }
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
@@ -114,16 +127,22 @@ impl Catalog {
         Ok(self.known())
     }
 
-    /// The same, for a client that is owed a word at once. It does not wait for a log that is out of reach.
-    pub async fn latest_in_a_hurry(&self) -> Result<Arc<Snapshot>> {
+    /// The same, for a client that is owed a word at once. It does not wait for a log that is out of reach, and gives
+    /// one whose members are in sight only so much `patience` to elect a leader.
+    pub async fn latest_in_a_hurry(&self, patience: Duration) -> Result<Arc<Snapshot>> {
         let until_lost = async {
-            tokio::time::sleep(HURRY.0).await;
+            sleep(HURRY.0).await;
             loop {
-                let (is_in_sight, ()) =
-                    tokio::join!(self.log.is_in_sight(HURRY.1), tokio::time::sleep(HURRY.1));
-                if self.standing().unread_for() >= if is_in_sight { GIVEN_UP_AFTER } else { LAPSE } {
+                let (is_in_sight, ()) = tokio::join!(self.log.is_in_sight(HURRY.1), sleep(HURRY.1));
+                if !is_in_sight && self.standing().unread_for() >= LAPSE {
                     break;
                 }
+            }
+        };
+        let until_overdue = async {
+            sleep(patience).await;
+            while self.standing().unread_for() < patience {
+                sleep(HURRY.1).await;
             }
         };
         let message = "the catalog has no quorum that this coordinator can reach; try again";
@@ -131,6 +150,7 @@ impl Catalog {
             biased;
             latest = self.latest() => latest,
             () = until_lost => Err(Error::transient("catalog_unavailable", message)),
+            () = until_overdue => Err(Error::transient("catalog_unavailable", message)),
         }
     }
 
@@ -169,11 +189,31 @@ impl Catalog {
         if excerpt.end() <= end {
             return Ok(0);
         }
+        self.must_be_genuine([excerpt], end).await?;
         excerpt.add_to(self.log.as_ref(), end, end).await?;
         let reached = self.unconfirmed().await?.version;
         // Another coordinator may have written meanwhile.
         self.must_agree_with(excerpt)?;
         Ok(reached.min(excerpt.end()).saturating_sub(end))
+    }
+
+    /// Fails unless a coordinator wrote the records after that version. A log that is empty, or is from before the present
+    /// key, may be followed by records that cannot show it.
+    async fn must_be_genuine(&self, pages: impl IntoIterator<Item = &Excerpt>, after: u64) -> Result<()> {
+        let is_signed = |(place, record)| self.signer.has_signed_record(place, record);
+        if pages.into_iter().all(|page| records_after(&page.tail, after).all(is_signed)) {
+            return Ok(());
+        }
+        let before_last = self.known().version.saturating_sub(1);
+        let own = self.log.read(before_last).await?;
+        if !records_after(&own, before_last)
+            .any(|(place, record)| self.signer.has_signed_record(place, record))
+        {
+            return Ok(());
+        }
+        let message =
+            "a worker's mirror of the catalog has changes that no coordinator of this cluster has signed";
+        Err(Error::transient("forged_mirror", message))
     }
 
     fn must_agree_with(&self, excerpt: &Excerpt) -> Result<()> {
@@ -206,10 +246,12 @@ impl Catalog {
         if !pages.last().is_some_and(|page| self.is_superseded_by(page)) {
             return Ok(());
         }
+        self.must_be_genuine(&pages, 0).await?;
+        let signer = self.signer.clone();
         let fold = move || {
             let history =
                 pages.iter().try_fold(History::default(), |so_far, page| so_far.followed_by(&page.tail))?;
-            Ok((history.latest().version, encode(&(history.latest(), &history.lasting))?))
+            checkpoint_record(&signer, history.latest(), &history.lasting)
         };
         let (version, record) = aside(fold).await?;
         if version > self.known().version {
@@ -248,10 +290,13 @@ impl Catalog {
         if version > self.known().version {
             self.latest().await?;
         }
-        let gone = || {
-            Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
-        };
-        self.follower.known().at(version).ok_or_else(gone)
+        self.follower.known().at(version).ok_or_else(|| gone(version))
+    }
+
+    /// Fails if the version stopped being the latest more than `age` ago, though it may be kept for a reader.
+    pub fn require_younger_than(&self, version: u64, age: Duration) -> Result<()> {
+        let history = self.follower.known();
+        if version < history.as_old_as(age).unwrap_or(history.oldest()) { Err(gone(version)) } else { Ok(()) }
     }
 
     /// Appends the change if the rules allow it on the state that it lands on, and returns the snapshot
@@ -292,10 +337,11 @@ impl Catalog {
             rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;
+            let signed = |record: &[u8]| self.signer.signed_record(Place::Entry(version), record);
             if let Some(pin) = history.latest().pin_before(&entry.change) {
                 let pin = history.next_entry(pin);
-                self.contend(version, pin.nonce, &encode(&pin)?).await?;
-            } else if self.contend(version, entry.nonce, &record).await? {
+                self.contend(version, pin.nonce, &signed(&encode(&pin)?)?).await?;
+            } else if self.contend(version, entry.nonce, &signed(&record)?).await? {
                 return self.at(version).await;
             }
         }
@@ -323,7 +369,7 @@ impl Catalog {
                     &trouble.map_or("it was not taken".into(), |error| error.message),
                 ));
             }
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            sleep(Duration::from_millis(50)).await;
         }
     }
 
@@ -345,10 +391,20 @@ impl Catalog {
 
     /// Folds into a checkpoint the versions that stopped being the latest more than `age` ago.
     pub async fn forget_older_than(&self, age: Duration) -> Result<()> {
+        self.forget_unread(age, None).await
+    }
+
+    /// The same, but for those from the oldest that is still being read.
+    pub async fn forget_unread(&self, age: Duration, oldest_read: Option<u64>) -> Result<()> {
         // A checkpoint beyond the end of a log that has been rolled back would hide that.
         self.latest().await?;
         let history = self.follower.known();
-        let encoded = move || history.checkpoint(age).map(|it| Ok((it.0.version, encode(&it)?))).transpose();
+        let Some(old) = history.as_old_as(age) else { return Ok(()) };
+        let version = oldest_read.unwrap_or(old).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        let signer = self.signer.clone();
+        let encoded = move || {
+            history.checkpoint(version).map(|it| checkpoint_record(&signer, &it.0, &it.1)).transpose()
+        };
         let Some((version, record)) = aside(encoded).await? else { return Ok(()) };
         self.log.checkpoint(version, &record).await?;
         self.latest().await.map(drop)
@@ -359,10 +415,31 @@ impl Catalog {
         self.follower.known().lasting.cluster
     }
 
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
     /// A key that all coordinators share, and no client has.
     pub fn secret(&self) -> [u8; 32] {
         self.follower.known().lasting.secret
     }
+}
+
+/// With its version.
+fn checkpoint_record(signer: &Signer, snapshot: &Snapshot, lasting: &Lasting) -> Result<(u64, Vec<u8>)> {
+    let record = signer.signed_record(Place::Checkpoint(snapshot.version), &encode(&(snapshot, lasting))?)?;
+    Ok((snapshot.version, record))
+}
+
+fn records_after(tail: &Tail, after: u64) -> impl Iterator<Item = (Place, &[u8])> {
+    let checkpoint = tail.checkpoint.iter().filter(move |_| tail.oldest > after);
+    let entries = tail.entries.iter().filter(move |(version, _)| *version > after);
+    let entries = entries.map(|(version, record)| (Place::Entry(*version), &record[..]));
+    checkpoint.map(|record| (Place::Checkpoint(tail.oldest), &record[..])).chain(entries)
+}
+
+fn gone(version: u64) -> Error {
+    Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
 }
 
 fn outcome_unknown(why: &str) -> Error {

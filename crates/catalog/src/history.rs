@@ -400,18 +400,20 @@ impl History {
         }
     }
 
-    /// A checkpoint of the newest version that is certainly `age` old, unless that is the oldest already.
-    pub(crate) fn checkpoint(&self, age: Duration) -> Option<(Arc<Snapshot>, Lasting)> {
+    /// The newest version that is certainly `age` old.
+    pub(crate) fn as_old_as(&self, age: Duration) -> Option<u64> {
         let mut least_age = Duration::ZERO;
         let is_old = |version: &&Version| {
             let its_age = least_age.max(version.known_since.elapsed());
             least_age = its_age + version.gap;
             its_age >= age
         };
-        let snapshot = self.versions.iter().rev().find(is_old)?.snapshot.clone();
-        if snapshot.version == self.oldest() {
-            return None;
-        }
+        Some(self.versions.iter().rev().find(is_old)?.snapshot.version)
+    }
+
+    /// A checkpoint of that version, unless it is the oldest already.
+    pub(crate) fn checkpoint(&self, version: u64) -> Option<(Arc<Snapshot>, Lasting)> {
+        let snapshot = self.at(version).filter(|_| version > self.oldest())?;
         let mut lasting = self.lasting.clone();
         lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
         lasting.retain_former(|_, until| until <= snapshot.version);
@@ -445,8 +447,11 @@ fn left_projections<'a>(
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
-    let body = postcard::to_stdvec(value).map_err(Error::bug)?;
-    Ok([&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat())
+    Ok(record_of(&postcard::to_stdvec(value).map_err(Error::bug)?))
+}
+
+pub(crate) fn record_of(body: &[u8]) -> Vec<u8> {
+    [&FORMAT.to_le_bytes()[..], &xxh3_64(body).to_le_bytes(), body].concat()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {

@@ -13,6 +13,7 @@
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
+//! - `signature`: why that copy can be believed.
 
 mod access;
 mod catalog;
@@ -28,6 +29,7 @@ mod revision;
 mod rules;
 mod segments;
 mod selection;
+mod signature;
 mod snapshot;
 mod standing;
 #[cfg(test)]
@@ -52,6 +54,7 @@ pub use revision::{
 };
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};
+pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
 pub use view::View;

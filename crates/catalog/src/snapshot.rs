@@ -122,10 +122,18 @@ impl Snapshot {
     /// Where the partition's copies belong while only the `available` workers can take them: at most
     /// `copies` workers, on distinct hosts, best first.
     pub fn homes_among(&self, partition: u32, available: impl Fn(&Worker) -> bool) -> Vec<&Worker> {
+        self.one_on_each_host(partition, available).take(self.copies as usize).collect()
+    }
+
+    /// The partition's homes, and then those that would stand in for them.
+    pub fn one_on_each_host(
+        &self,
+        partition: u32,
+        available: impl Fn(&Worker) -> bool,
+    ) -> impl Iterator<Item = &Worker> {
         let mut hosts = HashSet::new();
         let ranking = self.placement.ranking(partition, &self.workers);
-        let homes = ranking.filter(|worker| available(worker) && hosts.insert(&worker.host));
-        homes.take(self.copies as usize).collect()
+        ranking.filter(move |worker| available(worker) && hosts.insert(&worker.host))
     }
 
     /// On how many hosts a segment must be before it is acknowledged: two, unless the cluster has only

@@ -42,6 +42,11 @@ impl Standing {
         })
     }
 
+    /// Begins a lapse, unless one is waiting to be confirmed.
+    pub fn doubt(&self) {
+        self.0.send_modify(|state| state.lapses = state.lapses.max(state.confirmed + 1));
+    }
+
     /// How long ago the log last answered.
     pub fn unread_for(&self) -> Duration {
         self.0.borrow().last_read.map_or(Duration::ZERO, |read| read.elapsed())

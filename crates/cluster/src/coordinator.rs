@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Backend, Catalog, Settings};
+use ballpark_catalog::{Backend, Catalog, Settings, Signer};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
@@ -32,6 +32,7 @@ pub struct CoordinatorOptions {
     pub address: String,
     pub dir: PathBuf,
     pub backend: Backend,
+    pub signer: Signer,
     pub settings: Settings,
     pub history: Duration,
     /// Whether to acknowledge loads while all the workers that have joined are on one host.
@@ -65,6 +66,7 @@ pub struct Coordinator {
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) witnesses: witness::Witnesses,
     pub(crate) doubts: witness::Doubts,
+    pub(crate) marks: witness::MarksFile,
     pub(crate) reachability: reachability::Reachability,
     /// Cancelled once the catalog has caught up with the workers.
     catching_up: CancellationToken,
@@ -85,6 +87,7 @@ impl Coordinator {
             address,
             dir,
             backend,
+            signer,
             settings,
             history,
             allow_one_host,
@@ -98,7 +101,7 @@ impl Coordinator {
             exact_limits,
         } = options;
         let doubts = witness::Doubts::new(dir, settings.check()?, *trust_catalog, *new_cluster)?;
-        let catalog = patiently(|| Catalog::open_in_doubt(backend)).await?;
+        let catalog = patiently(|| Catalog::open_in_doubt(backend, signer.clone())).await?;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             name: name.clone(),
@@ -112,6 +115,7 @@ impl Coordinator {
             arrivals: membership::Arrivals::default(),
             witnesses: witness::Witnesses::default(),
             doubts,
+            marks: witness::MarksFile::open(dir),
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
             loads: load::Loads::new(allowed_sources.clone(), load::Spooler::new(dir, address)),
@@ -177,14 +181,20 @@ impl Coordinator {
     /// Upkeep makes passes over every segment. On a thread of its own, they hold up no client and no query.
     async fn keep_up_apart(self: &Arc<Self>) -> Result<()> {
         let (coordinator, runtime, stop) = (self.clone(), Handle::current(), CancellationToken::new());
-        let _stopping = stop.clone().drop_guard();
         let (alive, ended) = oneshot::channel::<()>();
-        std::thread::Builder::new().name("upkeep".into()).stack_size(ballpark_plan::STACK_BYTES).spawn(
-            move || {
+        let stopping = stop.clone().drop_guard();
+        let thread = std::thread::Builder::new()
+            .name("upkeep".into())
+            .stack_size(ballpark_plan::STACK_BYTES)
+            .spawn(move || {
                 let _alive = alive;
                 runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))
-            },
-        )?;
+            })?;
+        // It must not outlive the runtime, whose timers would then panic.
+        scopeguard::defer! {
+            drop(stopping);
+            let _ = thread.join();
+        }
         ended.await.map_err(|_| Error::bug("upkeep panicked"))
     }
 
@@ -209,8 +219,10 @@ impl Coordinator {
             let segments: usize =
                 self.catalog.known().stored_tables().map(|table| table.segments.len()).sum();
             sleep((CHECKPOINT_PAUSE * segments as u32).clamp(self.history / 8, self.history * 2 / 3)).await;
+            // A query can be resumed only from a snapshot that the log still has.
+            let oldest_read = self.in_use().await.oldest_snapshot;
             let age = if self.upkeep.leads() { self.history } else { 2 * self.history };
-            if let Err(error) = self.catalog.forget_older_than(age).await {
+            if let Err(error) = self.catalog.forget_unread(age, oldest_read).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");
             }
         }

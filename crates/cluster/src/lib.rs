@@ -25,6 +25,7 @@ use copies::Located;
 pub use copies::PinnedSnapshot;
 pub use exact::{ExactLimits, execute_here};
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
+pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{QueryRequest, RunningQuery, State, Update};
 pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};

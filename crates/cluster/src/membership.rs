@@ -34,6 +34,7 @@ pub(crate) struct Join {
 
 impl Request for Join {
     const METHOD: &'static str = "join";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = u128;
 }
 
@@ -144,6 +145,11 @@ impl WorkerNode {
         self.cluster.get_or_init(|| cluster);
         Ok(())
     }
+}
+
+/// Whether a node's folder belongs to a cluster.
+pub fn has_joined(dir: &Path) -> bool {
+    dir.join(CLUSTER_FILE).exists()
 }
 
 pub(crate) fn remember_cluster(dir: &Path, cluster: u128) -> Result<()> {

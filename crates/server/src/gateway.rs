@@ -82,7 +82,7 @@ impl Gateway {
 
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
         caller.require(Role::Loader, "load")?;
-        let latest = self.coordinator.catalog.latest().await?;
+        let latest = self.coordinator.snapshot_to_read(false).await?;
         caller.require_not_shut_out(&latest.access)?;
         ballpark_plan::require_writable(table, &caller.sight_of(&latest, &latest))
     }

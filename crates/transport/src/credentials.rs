@@ -1,8 +1,11 @@
 //! Who may talk to a node. A worker runs whatever it is sent, so both ends of every link prove that
 //! they belong to the cluster, with a certificate signed by the cluster's own authority.
 //!
-//! Certificates name the cluster and not a machine: addresses change, and all nodes trust each other
-//! equally. The authority's key is forgotten once it has signed, so it cannot leak.
+//! Certificates name the cluster and not a machine: addresses change. The authority's key is forgotten once it
+//! has signed, so it cannot leak.
+//!
+//! A coordinator asks with a certificate of a second authority, which no worker has. Most requests are taken only from
+//! it: see [`Request::WORKERS_MAY_ASK`](crate::Request::WORKERS_MAY_ASK).
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -16,15 +19,25 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ED25519,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 #[derive(Clone)]
 pub struct Credentials {
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
+    coordinators: Arc<dyn ClientCertVerifier>,
 }
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asker {
+    Worker,
+    Coordinator,
+}
+
+type Failure = Box<dyn std::error::Error>;
 
 impl Credentials {
     /// The name that a node's certificate must carry, whatever its address.
@@ -54,25 +67,55 @@ impl Credentials {
         Self::load(dir)
     }
 
+    /// For nodes that are all alike, and may ask each other anything.
     pub fn load(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = dir.as_ref();
-        Self::read(dir).map_err(|error| {
-            let files = [Self::AUTHORITY_FILE, Self::CERTIFICATE_FILE, Self::KEY_FILE].join(", ");
-            let advice = format!("copy {files} there from another node of the cluster");
-            Error::user(
-                "bad_credentials",
-                format!("cannot use the credentials in {}: {error}; {advice}", dir.display()),
-            )
-        })
+        let coordinators = authority_in(dir, 0).map_err(unusable(dir))?;
+        Self::read(dir, dir, coordinators)
     }
 
-    fn read(dir: &Path) -> Result<Self, Box<dyn std::error::Error>> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(dir.join(Self::AUTHORITY_FILE))?)?;
-        let roots = Arc::new(roots);
-        let chain = CertificateDer::pem_file_iter(dir.join(Self::CERTIFICATE_FILE))?;
-        let chain = chain.collect::<Result<Vec<_>, _>>()?;
-        let key = PrivateKeyDer::from_pem_file(dir.join(Self::KEY_FILE))?;
+    /// The coordinators' authority follows the nodes' own in its file. Credentials that were made before they had a role
+    /// have it only in the folder of the coordinators' `own`.
+    pub fn of_worker(dir: &Path, own: &Path) -> Result<Self> {
+        authority_in(dir, 0).map_err(unusable(dir))?;
+        let coordinators = authority_in(dir, 1).or_else(|_| authority_in(own, 0)).map_err(|_| {
+            let message = format!(
+                "{} does not say who may be a coordinator; append to it the file catalog/{} of a coordinator's credentials",
+                dir.join(Self::AUTHORITY_FILE).display(),
+                Self::AUTHORITY_FILE
+            );
+            Error::user("bad_credentials", message)
+        })?;
+        Self::read(dir, dir, coordinators)
+    }
+
+    /// It answers like any node, and asks with the certificate in the folder of its `own`.
+    pub fn of_coordinator(dir: &Path, own: &Path) -> Result<Self> {
+        authority_in(dir, 0).map_err(unusable(dir))?;
+        Self::read(dir, own, authority_in(own, 0).map_err(unusable(own))?)
+    }
+
+    /// Of a chain that the handshake has shown to be its asker's.
+    pub(crate) fn holder_of(&self, chain: &[CertificateDer]) -> Asker {
+        let verify = |(own, rest)| self.coordinators.verify_client_cert(own, rest, UnixTime::now());
+        if matches!(chain.split_first().map(verify), Some(Ok(_))) {
+            Asker::Coordinator
+        } else {
+            Asker::Worker
+        }
+    }
+
+    fn read(dir: &Path, asking_with: &Path, coordinators: CertificateDer<'static>) -> Result<Self> {
+        let asking = identity_in(asking_with).map_err(unusable(asking_with))?;
+        Self::configure(dir, asking, coordinators).map_err(unusable(dir))
+    }
+
+    fn configure(
+        dir: &Path,
+        asking: Identity,
+        coordinators: CertificateDer<'static>,
+    ) -> Result<Self, Failure> {
+        let (nodes, (chain, key)) = (authority_in(dir, 0)?, identity_in(dir)?);
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without CMake")]
         let mut provider = rustls::crypto::ring::default_provider();
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
@@ -80,21 +123,53 @@ impl Credentials {
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            .with_root_certificates(roots(&[&nodes])?)
+            .with_client_auth_cert(asking.0, asking.1)?;
         client.alpn_protocols = vec![b"h2".to_vec()];
         // Sessions are remembered by name, and every node has the same one.
         client.resumption = rustls::client::Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let verifier = |roots| WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
+        let (anyone, coordinators) =
+            (verifier(roots(&[&nodes, &coordinators])?)?, verifier(roots(&[&coordinators])?)?);
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(anyone)
             .with_single_cert(chain, key)?;
         server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), coordinators })
+    }
+}
+
+type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+fn identity_in(dir: &Path) -> Result<Identity, Failure> {
+    let chain = CertificateDer::pem_file_iter(dir.join(Credentials::CERTIFICATE_FILE))?;
+    Ok((chain.collect::<Result<_, _>>()?, PrivateKeyDer::from_pem_file(dir.join(Credentials::KEY_FILE))?))
+}
+
+fn authority_in(dir: &Path, place: usize) -> Result<CertificateDer<'static>, Failure> {
+    let mut all = CertificateDer::pem_file_iter(dir.join(Credentials::AUTHORITY_FILE))?;
+    Ok(all.nth(place).ok_or("there is no authority")??)
+}
+
+fn roots(authorities: &[&CertificateDer<'static>]) -> Result<Arc<RootCertStore>, Failure> {
+    let mut roots = RootCertStore::empty();
+    authorities.iter().try_for_each(|&authority| roots.add(authority.clone()))?;
+    Ok(Arc::new(roots))
+}
+
+fn unusable(dir: &Path) -> impl Fn(Failure) -> Error {
+    move |error| {
+        let files =
+            [Credentials::AUTHORITY_FILE, Credentials::CERTIFICATE_FILE, Credentials::KEY_FILE].join(", ");
+        let advice = format!("copy {files} there from the same folder of another node of its kind");
+        Error::user(
+            "bad_credentials",
+            format!("cannot use the credentials in {}: {error}; {advice}", dir.display()),
+        )
     }
 }
 

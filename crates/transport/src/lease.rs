@@ -29,6 +29,7 @@ pub(crate) struct Renew {
 
 impl Request for Renew {
     const METHOD: &'static str = "renew";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = ();
 }
 

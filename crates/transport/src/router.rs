@@ -14,12 +14,13 @@ use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 use uuid::Uuid;
 
+use crate::credentials::Asker;
 use crate::lease::{Leases, Renew};
 use crate::{Credentials, Lease, Request, StageHost, server, wire};
 
 type Reply = BoxFuture<'static, Result<Bytes>>;
-type CallHandler = Box<dyn Fn(Bytes) -> Result<Reply> + Send + Sync>;
-type TaskHandler = Box<dyn Fn(Bytes, Lease) -> Result<Reply> + Send + Sync>;
+type CallHandler = Box<dyn Fn(Asker, Bytes) -> Result<Reply> + Send + Sync>;
+type TaskHandler = Box<dyn Fn(Asker, Bytes, Lease) -> Result<Reply> + Send + Sync>;
 
 pub struct Router {
     calls: HashMap<&'static str, CallHandler>,
@@ -55,7 +56,7 @@ impl Router {
         R: Request,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        let erased = move |request: Bytes| Ok(encoded::<R>(handler(wire::decode(&request)?)));
+        let erased = move |asker, request: Bytes| Ok(encoded::<R>(handler(admitted(asker, &request)?)));
         assert!(self.calls.insert(R::METHOD, Box::new(erased)).is_none(), "two calls named {}", R::METHOD);
         self
     }
@@ -66,7 +67,8 @@ impl Router {
         R: Request,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        let erased = move |task: Bytes, lease| Ok(encoded::<R>(handler(wire::decode(&task)?, lease)));
+        let erased =
+            move |asker, task: Bytes, lease| Ok(encoded::<R>(handler(admitted(asker, &task)?, lease)));
         assert!(self.tasks.insert(R::METHOD, Box::new(erased)).is_none(), "two tasks named {}", R::METHOD);
         self
     }
@@ -84,18 +86,31 @@ impl Router {
         credentials: &Credentials,
         shutdown: S,
     ) -> impl Future<Output = Result<()>> + use<S> {
-        server::serve(Arc::new(self), listener, credentials.server.clone().into(), shutdown)
+        server::serve(Arc::new(self), listener, credentials.clone(), shutdown)
     }
 
-    pub(crate) async fn answer_call(&self, method: &str, request: Bytes) -> Bytes {
-        contained(method, async { self.calls.get(method).ok_or_else(|| unknown(method))?(request)?.await })
-            .await
+    pub(crate) async fn answer_call(&self, asker: Asker, method: &str, request: Bytes) -> Bytes {
+        contained(method, async {
+            self.calls.get(method).ok_or_else(|| unknown(method))?(asker, request)?.await
+        })
+        .await
     }
 
-    pub(crate) async fn answer_task(&self, id: Uuid, method: &str, task: Bytes) -> Bytes {
-        let work = async |lease| self.tasks.get(method).ok_or_else(|| unknown(method))?(task, lease)?.await;
+    pub(crate) async fn answer_task(&self, asker: Asker, id: Uuid, method: &str, task: Bytes) -> Bytes {
+        let work =
+            async |lease| self.tasks.get(method).ok_or_else(|| unknown(method))?(asker, task, lease)?.await;
         contained(method, self.leases.hold(id, work)).await
     }
+}
+
+fn admitted<R: Request>(asker: Asker, request: &[u8]) -> Result<R> {
+    if asker == Asker::Worker && !R::WORKERS_MAY_ASK {
+        return Err(Error::user(
+            "forbidden",
+            format!("a worker's certificate does not allow {:?}", R::METHOD),
+        ));
+    }
+    wire::decode(request)
 }
 
 fn encoded<R: Request>(reply: impl Future<Output = Result<R::Reply>> + Send + 'static) -> Reply {

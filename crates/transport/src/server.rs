@@ -20,8 +20,9 @@ use tonic::body::Body;
 use tower::BoxError;
 use uuid::Uuid;
 
+use crate::credentials::Asker;
 use crate::wire::{self, Frames};
-use crate::{Router, stages};
+use crate::{Credentials, Router, stages};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of nodes that vanished without closing them.
@@ -32,17 +33,17 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 struct Server {
     router: Arc<Router>,
-    tls: TlsAcceptor,
+    credentials: Credentials,
     closing: CancellationToken,
 }
 
 pub(crate) async fn serve(
     router: Arc<Router>,
     listener: TcpListener,
-    tls: TlsAcceptor,
+    credentials: Credentials,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let server = Arc::new(Server { router, tls, closing: CancellationToken::new() });
+    let server = Arc::new(Server { router, credentials, closing: CancellationToken::new() });
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
     loop {
@@ -69,9 +70,11 @@ pub(crate) async fn serve(
 impl Server {
     async fn converse(self: Arc<Self>, socket: TcpStream) -> Result<(), BoxError> {
         socket.set_nodelay(true)?;
-        let socket = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await??;
+        let tls = TlsAcceptor::from(self.credentials.server.clone());
+        let socket = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+        let asker = self.credentials.holder_of(socket.get_ref().1.peer_certificates().unwrap_or_default());
         let server = self.clone();
-        let service = hyper::service::service_fn(move |request| server.clone().answer(request));
+        let service = hyper::service::service_fn(move |request| server.clone().answer(asker, request));
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .auto_date_header(false)
@@ -93,6 +96,7 @@ impl Server {
 
     async fn answer(
         self: Arc<Self>,
+        asker: Asker,
         request: http::Request<Incoming>,
     ) -> Result<http::Response<Body>, Infallible> {
         if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
@@ -110,8 +114,8 @@ impl Server {
         let handler = tower::service_fn(|request: tonic::Request<Bytes>| async move {
             let lease = request.metadata().get(wire::LEASE_HEADER);
             let reply = match lease.and_then(|id| Uuid::try_parse_ascii(id.as_bytes()).ok()) {
-                Some(id) => router.answer_task(id, method, request.into_inner()).await,
-                None => router.answer_call(method, request.into_inner()).await,
+                Some(id) => router.answer_task(asker, id, method, request.into_inner()).await,
+                None => router.answer_call(asker, method, request.into_inner()).await,
             };
             Ok(tonic::Response::new(reply))
         });

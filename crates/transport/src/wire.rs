@@ -16,6 +16,8 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique in the cluster, and fit for a URL's path.
     const METHOD: &'static str;
+    /// Otherwise only a coordinator may.
+    const WORKERS_MAY_ASK: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// Whether a request that may be either a call or a task should be a task, and stop when its asker is out of reach.

@@ -15,6 +15,7 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use ballpark_cluster::has_joined;
 use ballpark_error::{Error, Result};
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -174,6 +175,11 @@ impl Up {
                 .await?;
             return Err(error);
         }
+        if cluster.is_new {
+            let _lock = manifest::lock(dir)?;
+            cluster = Manifest { is_new: false, ..Manifest::read(dir)? };
+            cluster.write()?;
+        }
         Ok(cluster)
     }
 
@@ -186,7 +192,8 @@ impl Up {
         let tokens =
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
-        let mut cluster = Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], dir };
+        let mut cluster =
+            Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], is_new: true, dir };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
@@ -265,6 +272,9 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
 
 /// Starts the nodes, records their processes, and waits until they serve.
 async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
+    // The first `cluster up` may have been interrupted, and its nodes have gone on without it.
+    cluster.is_new =
+        cluster.is_new && !cluster.with_role(Role::Worker).any(|worker| has_joined(&worker.data_dir));
     let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
     let mut claims = Claims::new(&cluster.dir, ports.collect());
     for &node in nodes {

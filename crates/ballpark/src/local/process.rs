@@ -59,8 +59,7 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);
-    if node.role == Role::Coordinator && node.pid == 0 {
-        // It has never run, so its cluster has just been made.
+    if node.role == Role::Coordinator && cluster.is_new {
         command.env("BALLPARK_NEW_CLUSTER", "true");
     }
     if cluster.nodes.len() > cores() {

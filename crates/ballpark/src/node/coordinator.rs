@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ballpark_catalog::{Backend, Settings};
+use ballpark_catalog::{Backend, Settings, Signer};
 use ballpark_cluster::{Coordinator, CoordinatorOptions, LayoutOptions, UpkeepOptions};
 use ballpark_error::Result;
 use ballpark_lake::Places;
@@ -12,6 +12,7 @@ use ballpark_server::{Tls, Tokens};
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
+use super::credentials::{CATALOG_FOLDER, coordinators_key};
 use super::idle::KEEP_FREED;
 use super::oidc::OidcFlags;
 use super::{
@@ -67,7 +68,7 @@ pub struct CoordinatorCommand {
     /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
     #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
     trust_catalog: bool,
-    /// If the catalog is empty, found a cluster at once, without waiting for workers that know of an earlier one
+    /// If the catalog is empty, found a cluster. Give it only at the first start, or a lost catalog is taken for a new one
     #[arg(long, env = "BALLPARK_NEW_CLUSTER")]
     new_cluster: bool,
     /// A place such as s3://bucket/folder, from which workers may load with their own credentials. May be repeated
@@ -118,7 +119,8 @@ impl CoordinatorCommand {
         start_logging(&self.node.name);
         self.memory.apply();
         let _folder = occupy(&self.node.data_dir)?;
-        let credentials = Credentials::load(&self.node.credentials)?;
+        let own = self.node.credentials.join(CATALOG_FOLDER);
+        let credentials = Credentials::of_coordinator(&self.node.credentials, &own)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;
         let oidc = self.oidc.options(&self.node.credentials)?;
         let tls = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
@@ -172,6 +174,7 @@ impl CoordinatorCommand {
             address,
             dir: self.node.data_dir.clone(),
             backend,
+            signer: Signer::new(coordinators_key(&self.node.credentials)?.as_bytes()),
             settings: Settings {
                 partitions: self.partitions.unwrap_or(FIRST_PARTITIONS),
                 copies: self.copies,

@@ -6,9 +6,11 @@
 //! catalog/                             for coordinators and catalog members
 //! ```
 //!
-//! The catalog has an authority of its own, so a worker's key does not open it.
+//! The catalog has an authority of its own, so a worker's key does not open it. That key is also what makes a node a
+//! coordinator to the others, so the first `authority.pem` lists both authorities.
 
-use std::fs;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use ballpark_catalog::EtcdAccess;
@@ -53,6 +55,10 @@ impl CredentialsCommand {
     pub fn generate(&self) -> Result<FirstTokens> {
         Credentials::generate(&self.dir)?;
         Credentials::generate_for(self.dir.join(CATALOG_FOLDER), &self.catalog_hosts)?;
+        let mut authorities =
+            OpenOptions::new().append(true).open(self.dir.join(Credentials::AUTHORITY_FILE))?;
+        authorities.write_all(&fs::read(self.dir.join(CATALOG_FOLDER).join(Credentials::AUTHORITY_FILE))?)?;
+        authorities.sync_all()?;
         let issue = |name, role| Tokens::issue(&self.dir.join("tokens"), name, role, &[]);
         Ok(FirstTokens {
             admin: issue("admin", Role::Admin)?,
@@ -63,8 +69,8 @@ impl CredentialsCommand {
 }
 
 /// The catalog's key, which every coordinator has. The secret in the catalog's log will not do: workers mirror it.
-pub(super) fn session_secret(credentials: &Path) -> Result<String> {
-    Ok(catalog_access(credentials, Vec::new()).map_err(|error| error.during("sign-in"))?.key.trim().into())
+pub(super) fn coordinators_key(credentials: &Path) -> Result<String> {
+    Ok(catalog_access(credentials, Vec::new())?.key.trim().into())
 }
 
 pub fn catalog_access(credentials: &Path, members: Vec<String>) -> Result<EtcdAccess> {

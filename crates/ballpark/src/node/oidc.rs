@@ -6,7 +6,7 @@ use std::time::Duration;
 use ballpark_error::{Error, Result};
 use ballpark_server::{OidcOptions, Role, parse_role};
 
-use super::credentials::session_secret;
+use super::credentials::coordinators_key;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing in through OpenID Connect")]
@@ -65,7 +65,7 @@ impl OidcFlags {
             roles: self.oidc_role.clone(),
             session: Duration::from_secs(self.oidc_session_seconds.into()),
             authority: self.oidc_ca.as_ref().map(read).transpose()?.map(String::into_bytes),
-            secret: session_secret(credentials)?,
+            secret: coordinators_key(credentials)?,
         }))
     }
 }

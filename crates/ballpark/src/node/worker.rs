@@ -7,6 +7,7 @@ use ballpark_error::Result;
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
+use super::credentials::CATALOG_FOLDER;
 use super::idle::{KEEP_FREED, KEEP_FREED_IF_CROWDED};
 use super::{
     AddressFlags, MemoryFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
@@ -65,7 +66,7 @@ impl WorkerCommand {
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
-        let credentials = Credentials::load(&node.credentials)?;
+        let credentials = Credentials::of_worker(&node.credentials, &node.credentials.join(CATALOG_FOLDER))?;
         let (listener, address) = addresses.bind(7702)?;
         let options = WorkerOptions {
             name: node.name,

@@ -43,11 +43,13 @@ fn intercept(harness: &Harness, target: &str, recorded: Arc<Mutex<Recorded>>) ->
     let read = |name| fs::read(harness.cluster.dir().join("credentials").join(name));
     let authority = Certificate::from_pem(read(Credentials::AUTHORITY_FILE)?);
     let identity = Identity::from_pem(read(Credentials::CERTIFICATE_FILE)?, read(Credentials::KEY_FILE)?);
+    // With a worker's, most requests would be refused unread.
+    let coordinator = Identity::from_pem(read("catalog/node.pem")?, read("catalog/node.key")?);
     let incoming = TcpIncoming::bind("127.0.0.1:0".parse()?)?.with_nodelay(Some(true));
 
     let address = incoming.local_addr()?.to_string();
     let port = stop_and_flag(harness, target, format!("--advertise={address}"))?;
-    let tls = ClientTlsConfig::new().ca_certificate(authority).identity(identity.clone());
+    let tls = ClientTlsConfig::new().ca_certificate(authority).identity(coordinator);
     let endpoint = Channel::from_shared(format!("https://127.0.0.1:{port}"))?.tls_config(tls)?;
     let node = endpoint.connect_lazy();
 

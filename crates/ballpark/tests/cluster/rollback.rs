@@ -165,6 +165,9 @@ fn a_fork_is_found_out_and_an_operator_can_choose_a_history() -> Result<()> {
         let (catalog, mirror) = (harness.cluster.dir().join("catalog"), mirror(&harness, worker)?);
         OldDisks(vec![(catalog.join("entries"), mirror.join("entries"))]).put_back()?;
     }
+    for node in ["coordinator-0", "worker-0", "worker-1"] {
+        fs::remove_file(harness.cluster.node(node)?.data_dir.join("catalog-marks"))?;
+    }
 
     start(&harness, &["coordinator-0", "worker-0", "worker-1"])?;
     eventually("the coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;

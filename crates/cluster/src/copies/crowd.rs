@@ -31,6 +31,7 @@ struct JoinCrowd {
 
 impl Request for JoinCrowd {
     const METHOD: &'static str = "join_crowd";
+    const WORKERS_MAY_ASK: bool = true;
     /// The address of the reader to fetch from, unless it is the holder itself.
     type Reply = Option<String>;
 }

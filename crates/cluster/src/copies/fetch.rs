@@ -46,6 +46,7 @@ struct Piece {
 
 impl Request for ReadPiece {
     const METHOD: &'static str = "read_piece";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Piece;
 }
 

@@ -160,7 +160,11 @@ impl Coordinator {
             tokio::spawn(whereabouts.clone().search(self.peers.clone(), latest, due));
         }
         let is_gone = |it: &&Arc<Stored>| whereabouts.sightings.get(&it.info.id).is_some_and(|it| it.is_gone);
-        if departed.iter().any(is_gone) { self.catalog.at(snapshot).await.map(drop) } else { Ok(()) }
+        if departed.iter().any(is_gone) {
+            self.catalog.require_younger_than(snapshot, self.history)
+        } else {
+            Ok(())
+        }
     }
 
     /// The file of a segment of any snapshot.

@@ -260,6 +260,7 @@ struct ReadSpool {
 
 impl Request for ReadSpool {
     const METHOD: &'static str = "read_spool";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Vec<Bytes>;
 }
 

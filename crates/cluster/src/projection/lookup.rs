@@ -85,6 +85,7 @@ struct Found {
 
 impl Request for Seek {
     const METHOD: &'static str = "seek";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Found;
 }
 

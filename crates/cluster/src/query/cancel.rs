@@ -41,10 +41,19 @@ struct Cancel {
     id: Uuid,
     query_id: String,
     caller: Caller,
+    /// Workers pass it on, and must not be able to make one.
+    signature: [u8; 32],
+}
+
+impl Cancel {
+    fn signed_part(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self.id, &self.query_id, &self.caller)).expect("a cancel is plain data")
+    }
 }
 
 impl Request for Cancel {
     const METHOD: &'static str = "cancel";
+    const WORKERS_MAY_ASK: bool = true;
     /// Whether there was such a query.
     type Reply = bool;
 }
@@ -104,11 +113,14 @@ impl Obeyed {
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
-    let obeyed = Arc::new(Obeyed::default());
+    let (obeyed, signer) = (Arc::new(Obeyed::default()), coordinator.catalog.signer().clone());
     let router = admission::routes(router, coordinator);
     steer::routes(router, coordinator)
-        .call(move |Cancel { id, query_id, caller }| {
-            ready(Ok(obeyed.once(id, || to_cancel.cancel(&query_id, &caller))))
+        .call(move |cancel: Cancel| {
+            let is_genuine = signer.has_signed(Cancel::METHOD, &cancel.signed_part(), &cancel.signature);
+            ready(Ok(
+                is_genuine && obeyed.once(cancel.id, || to_cancel.cancel(&cancel.query_id, &cancel.caller))
+            ))
         })
         .call(move |List(caller)| ready(Ok(to_list.list(&caller))))
 }
@@ -129,7 +141,13 @@ impl Coordinator {
     /// Stops a query of the caller's, or anyone's for an admin, wherever it runs.
     pub async fn cancel(&self, query_id: &str, caller: &Caller) -> Result<()> {
         let here = self.queries.registry.cancel(query_id, caller);
-        let cancel = Cancel { id: Uuid::new_v4(), query_id: query_id.into(), caller: caller.clone() };
+        let mut cancel = Cancel {
+            id: Uuid::new_v4(),
+            query_id: query_id.into(),
+            caller: caller.clone(),
+            signature: [0; 32],
+        };
+        cancel.signature = self.catalog.signer().sign(Cancel::METHOD, &cancel.signed_part());
         let others = self.others().into_iter().map(|to| Relay { to, cancel: cancel.clone() }).collect_vec();
         let answers = join_all(others.iter().map(|other| self.deliver(other))).await;
         if here || answers.contains(&Some(true)) {

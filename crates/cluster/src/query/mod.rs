@@ -298,14 +298,12 @@ impl Coordinator {
         Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
-    /// A client that `may_leave` is soon told of a catalog that is out of reach, and can ask another coordinator.
     async fn newest_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
-        let snapshot =
-            if may_leave { self.catalog.latest_in_a_hurry().await? } else { self.catalog.latest().await? };
+        let snapshot = self.snapshot_to_read(may_leave).await?;
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
             return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
         }
-        self.offer_to_witnesses(snapshot.version).await;
+        self.reserve_number(snapshot.version).await;
         Ok(snapshot)
     }
 }

@@ -105,6 +105,7 @@ struct Task {
 
 impl Request for Task {
     const METHOD: &'static str = "task";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Reply;
 }
 
@@ -191,6 +192,7 @@ struct Supply {
 
 impl Request for Supply {
     const METHOD: &'static str = "supply";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = ();
 }
 

@@ -87,7 +87,7 @@ fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
 
 impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
-        let snapshot = self.catalog.latest().await?;
+        let snapshot = self.snapshot_to_read(false).await?;
         let tables = snapshot
             .tables
             .values()

@@ -6,6 +6,7 @@
 //! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
+//! - `readers`: which snapshots it, and the log's checkpoints, must spare.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
 //! One coordinator does all this: the first by name that answers and can reach the catalog and the workers. That only saves
@@ -16,6 +17,7 @@
 mod backup;
 mod compact;
 mod grow;
+mod readers;
 mod repair;
 mod room;
 mod survey;
@@ -23,7 +25,7 @@ mod sweep;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -34,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 pub use self::backup::{BackedUpTable, Backup};
+use self::readers::Readers;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
@@ -73,11 +76,12 @@ pub(crate) struct Upkeep {
     options: UpkeepOptions,
     /// `None` unless it leads.
     status: Mutex<Option<UpkeepStatus>>,
+    readers: Mutex<Readers>,
 }
 
 impl Upkeep {
     pub fn new(options: UpkeepOptions) -> Self {
-        Self { options, status: Mutex::default() }
+        Self { options, status: Mutex::default(), readers: Mutex::default() }
     }
 
     pub fn leads(&self) -> bool {
@@ -206,11 +210,19 @@ impl Coordinator {
         );
     }
 
-    /// What the coordinators that answer are using. One that does not may lose a load, never an answer.
-    async fn in_use(&self) -> InUse {
+    /// What the coordinators are using, or have lately been reading. One that does not answer may lose a load.
+    pub(crate) async fn in_use(&self) -> InUse {
         let snapshot = self.catalog.known();
-        let asked = snapshot.coordinators.values().map(|address| self.peers.call(address, &AskInUse));
-        join_all(asked).await.into_iter().flatten().fold(self.in_use_here(), InUse::and)
+        let ask = async |(name, address): (&String, &String)| match *name == self.name {
+            true => Some(self.in_use_here()),
+            false => self.peers.call(address, &AskInUse).await.ok(),
+        };
+        let replies = join_all(snapshot.coordinators.iter().map(ask)).await;
+        let said = replies.iter().map(|reply| reply.as_ref().map(|its| its.oldest_snapshot));
+        let said = snapshot.coordinators.keys().zip(said);
+        let oldest_snapshot = self.upkeep.readers.lock().oldest(said, self.history, Instant::now());
+        let remembered = InUse { oldest_snapshot, ..InUse::default() };
+        replies.into_iter().flatten().fold(self.in_use_here(), InUse::and).and(remembered)
     }
 
     fn in_use_here(&self) -> InUse {

@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::marks::Marks;
 use crate::copies::with;
 use crate::membership::Join;
 use crate::{Coordinator, WorkerNode};
@@ -26,12 +27,21 @@ const WITHOUT_EVERY: Duration = Duration::from_secs(5);
 struct Announce {
     from: Join,
     mirror: Reach,
+    marks: Marks,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Heeded {
+    /// The catalog has the worker at another address, so it should join again.
+    is_misplaced: bool,
+    /// For one that should have been told of them, and was away.
+    marks: Marks,
 }
 
 impl Request for Announce {
     const METHOD: &'static str = "announce";
-    /// Whether the catalog has the worker at another address, so that it should join again.
-    type Reply = bool;
+    const WORKERS_MAY_ASK: bool = true;
+    type Reply = Heeded;
 }
 
 pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
@@ -41,7 +51,7 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    async fn heed(&self, Announce { from, mirror }: Announce) -> Result<bool> {
+    async fn heed(&self, Announce { from, mirror, marks }: Announce) -> Result<Heeded> {
         let worker = &from.worker;
         self.require_own(&from)?;
         // One that the catalog lacks may have been retired, and one with another disk replaced. Neither comes back.
@@ -58,13 +68,23 @@ impl Coordinator {
         if mirror.end > snapshot.version || !self.doubts.has_heard(worker, mirror.end > 0) {
             self.meet(&from).await?;
         }
+        self.weigh_word_of(worker, marks).await?;
+        self.marks.write().await;
         if let Some(known) = snapshot.workers.get(&worker.name)
             && let Some(believed) = self.witnesses.reaches.lock().get_mut(&(known.name.clone(), known.joined))
             && mirror.end < believed.end
         {
             *believed = mirror;
         }
-        Ok(is_misplaced(&self.catalog.known()))
+        let (snapshot, own) = (self.catalog.known(), self.marks.get());
+        let is_owed = own != marks
+            && own.cluster == self.catalog.cluster()
+            && self.bears_out(&own)
+            && self.markers(&snapshot).iter().any(|marker| marker.name == worker.name);
+        Ok(Heeded {
+            is_misplaced: is_misplaced(&snapshot),
+            marks: if is_owed { own } else { Marks::default() },
+        })
     }
 }
 
@@ -85,11 +105,18 @@ impl WorkerNode {
     async fn announce_to(&self, coordinator: &str, is_joining: &AtomicBool) -> Result<()> {
         loop {
             let mirror = self.mirror.reach().await.unwrap_or_default();
-            let announce = Announce { from: self.introduction(), mirror: mirror.unwrap_or_default() };
-            if announce.from.cluster.is_some()
-                && self.peers.call(coordinator, &announce).await.unwrap_or(false)
-                && !is_joining.swap(true, Relaxed)
-            {
+            let announce = Announce {
+                from: self.introduction(),
+                mirror: mirror.unwrap_or_default(),
+                marks: self.marks.get(),
+            };
+            let heeded = match announce.from.cluster {
+                Some(_) => self.peers.call(coordinator, &announce).await.unwrap_or_default(),
+                None => Heeded::default(),
+            };
+            self.marks.raise(heeded.marks);
+            self.marks.write().await;
+            if heeded.is_misplaced && !is_joining.swap(true, Relaxed) {
                 // If it fails, the next announcement has the same reply.
                 let _ = self.peers.call(coordinator, &announce.from).await;
                 is_joining.store(false, Relaxed);

@@ -7,14 +7,14 @@
 //!   that has not lapsed can vouch for the log. After a lapse, so can all the others together: one of them made
 //!   the change.
 //!
-//! With neither it waits, and says why. It goes on asking the last workers while it serves, and if one shows that
+//! With neither it waits, and says why. So it does while any node's `marks` tell of a change that the log lacks. It goes on asking the last workers while it serves, and if one shows that
 //! the log has forked, it stops answering.
 //!
-//! A catalog that has no workers has nobody to ask. It is taken for a new one only when a worker with a new disk has
-//! come, and neither another worker nor this coordinator's own folder knows of a cluster.
+//! A catalog that has no workers has nobody to ask. It looks the same whether it is new, or is of a cluster whose
+//! workers are all down. So it is taken for a new one only on the operator's word.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::hearing::{Hearing, Word};
+use super::marks::{ForgetMarks, Marks};
 use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
 use crate::coordinator::patiently;
@@ -39,8 +40,8 @@ const ASKED_AT_ONCE: usize = 128;
 const ASK_LATECOMERS_EVERY: Duration = Duration::from_millis(500);
 /// Until then clients are kept waiting.
 const REFUSE_AFTER: Duration = Duration::from_secs(3);
-/// How long a catalog with no workers gives those of an earlier cluster to announce themselves.
-const FOUND_AFTER: Duration = Duration::from_secs(3);
+/// A catalog that has been rolled back skips so many numbers, since those who noted what was shown may be lost with it.
+const SKIPPED_AFTER_A_LOSS: u64 = 64;
 /// How long a trusted catalog waits for one more worker. Once written to, it overrules any that knows more.
 const TRUST_AFTER: Duration = Duration::from_secs(2);
 const MOST_NAMED: usize = 10;
@@ -51,6 +52,10 @@ pub(crate) struct Doubts {
     earlier_cluster: OnceLock<u128>,
     /// A worker has come that had joined before, so a catalog that has none is an old one.
     has_met_a_member: AtomicBool,
+    /// Those that have been heard of, and that the log did not bear out.
+    missed: Mutex<Vec<Marks>>,
+    /// The last number that a snapshot may have been shown under, before the log lost it.
+    lost_number: AtomicU64,
     /// Shared by those who are adding a mirror to the log, which nobody may judge when it is half done.
     adding: tokio::sync::RwLock<()>,
     settings: Settings,
@@ -63,8 +68,18 @@ pub(crate) struct Doubts {
 impl Doubts {
     pub fn new(dir: &Path, settings: Settings, is_trusted: bool, is_new: bool) -> Result<Self> {
         let earlier_cluster = remembered_cluster(dir)?.map(OnceLock::from).unwrap_or_default();
-        let (hearing, has_met_a_member, adding) = Default::default();
-        Ok(Self { hearing, earlier_cluster, has_met_a_member, adding, settings, is_trusted, is_new })
+        let (hearing, has_met_a_member, missed, lost_number, adding) = Default::default();
+        Ok(Self {
+            hearing,
+            earlier_cluster,
+            has_met_a_member,
+            missed,
+            lost_number,
+            adding,
+            settings,
+            is_trusted,
+            is_new,
+        })
     }
 
     pub(super) fn has_heard(&self, worker: &Worker, has_mirror: bool) -> bool {
@@ -76,6 +91,7 @@ impl Doubts {
 #[derive(Serialize, Deserialize)]
 struct Follow {
     name: String,
+    marks: Marks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +100,7 @@ struct Followed {
     version: u64,
     has_caught_up: bool,
     is_confirmed: bool,
+    marks: Marks,
 }
 
 impl Request for Follow {
@@ -92,15 +109,17 @@ impl Request for Follow {
 }
 
 pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router.call(with(coordinator, |coordinator, Follow { name }| async move {
+    router.call(with(coordinator, |coordinator, Follow { name, marks }| async move {
         let (catalog, has_caught_up) = (&coordinator.catalog, coordinator.has_caught_up());
         // One that has lapsed already need not keep the asker waiting.
         if name != coordinator.name || catalog.standing().unread_for() > LAPSE {
             return Err(Error::transient("unreachable", format!("{name} is not reading the catalog")));
         }
         let version = catalog.unconfirmed().await?.version;
-        let is_confirmed = catalog.standing().is_confirmed();
-        Ok(Followed { cluster: catalog.cluster(), version, has_caught_up, is_confirmed })
+        coordinator.weigh(marks).await?;
+        let _ = timeout(TRY_AGAIN_AFTER, coordinator.marks.write()).await;
+        let (is_confirmed, marks) = (catalog.standing().is_confirmed(), coordinator.marks.get());
+        Ok(Followed { cluster: catalog.cluster(), version, has_caught_up, is_confirmed, marks })
     }))
 }
 
@@ -109,20 +128,86 @@ impl Coordinator {
     pub(crate) async fn catch_up(&self) -> Result<()> {
         let lapse = self.catalog.standing().lapse().await;
         if self.doubts.is_new {
+            tracing::warn!("an empty catalog is taken for a new one; do not start with --new-cluster again");
             patiently(|| self.catalog.found(self.doubts.settings)).await?;
         }
+        patiently(|| self.weigh(self.marks.get())).await?;
         if self.doubts.is_trusted {
             self.ask_unheard().await?;
         }
         self.make_sure().await?;
-        patiently(|| self.catalog.found(self.doubts.settings)).await?;
         patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
+        patiently(|| self.skip_lost_numbers()).await?;
+        if self.doubts.is_trusted && !self.bears_out(&self.marks.get()) {
+            self.marks.forget();
+        }
+        self.marks.write().await;
         if self.doubts.earlier_cluster.get() != Some(&self.catalog.cluster())
             && let Err(error) = remember_cluster(&self.dir, self.catalog.cluster())
         {
             tracing::warn!(%error, "could not note which cluster this is");
         }
+        self.confirm(lapse);
+        Ok(())
+    }
+
+    /// Marks may have been heard of since the lapse was made up for.
+    fn confirm(&self, lapse: u64) {
         self.catalog.standing().confirm(lapse);
+        self.doubt_if_behind();
+    }
+
+    fn doubt_if_behind(&self) {
+        if self.missed().is_some() || self.doubts.lost_number.load(Relaxed) >= self.catalog.known().version {
+            self.catalog.standing().doubt();
+        }
+    }
+
+    /// The last version that is known to have been acknowledged, and that the log lacks.
+    fn missed(&self) -> Option<u64> {
+        let mut missed = self.doubts.missed.lock();
+        missed.retain(|marks| !self.bears_out(marks));
+        missed.iter().map(|marks| marks.acknowledged).max()
+    }
+
+    async fn skip_lost_numbers(&self) -> Result<()> {
+        let lost = || self.doubts.lost_number.load(Relaxed);
+        if lost() < self.catalog.known().version {
+            return Ok(());
+        }
+        let _alone = self.doubts.adding.write().await;
+        self.catalog.skip_past(lost()).await
+    }
+
+    /// Holds back every answer until the log has gone as far as a node remembers.
+    pub(super) async fn weigh(&self, marks: Marks) -> Result<()> {
+        if Some(marks.cluster) != self.cluster() {
+            return Ok(());
+        }
+        if !self.bears_out(&marks) || marks.shown > self.catalog.known().version {
+            self.catalog.unconfirmed().await?;
+        }
+        if marks.shown > self.catalog.known().version || !self.has_caught_up() {
+            self.doubts.lost_number.fetch_max(marks.shown, Relaxed);
+        }
+        if self.bears_out(&marks) {
+            self.marks.raise(marks);
+        } else if let mut missed = self.doubts.missed.lock()
+            && !self.doubts.is_trusted
+            && !missed.contains(&marks)
+        {
+            missed.push(marks);
+        }
+        self.doubt_if_behind();
+        Ok(())
+    }
+
+    /// A trusted catalog overrules the worker instead.
+    pub(super) async fn weigh_word_of(&self, worker: &Worker, marks: Marks) -> Result<()> {
+        self.weigh(marks).await?;
+        if self.doubts.is_trusted && !self.bears_out(&marks) {
+            self.order(worker, ForgetMarks).await?;
+        }
         Ok(())
     }
 
@@ -141,7 +226,13 @@ impl Coordinator {
                     sleep(ASK_LATECOMERS_EVERY).await;
                 }
             }
-            standing.confirm(lapse);
+            match self.skip_lost_numbers().await {
+                Ok(()) => self.confirm(lapse),
+                Err(error) => {
+                    standing.refuse(error);
+                    sleep(ASK_LATECOMERS_EVERY).await;
+                }
+            }
         }
     }
 
@@ -176,13 +267,15 @@ impl Coordinator {
                 }
                 Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => return Ok(()),
                 Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
-                    let has_lost_data = self.doubts.has_met_a_member.load(Relaxed)
-                        || snapshot.version == 0 && self.cluster().is_some();
-                    let has_waited = heard > 0 && began.elapsed() >= FOUND_AFTER;
-                    if self.doubts.is_new || has_waited && !has_lost_data {
+                    if self.doubts.is_new && self.missed().is_none() {
                         return Ok(());
                     }
+                    let has_lost_data = self.doubts.has_met_a_member.load(Relaxed)
+                        || snapshot.version == 0 && self.cluster().is_some();
                     without_workers(has_lost_data)
+                }
+                Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
+                    lacking(version, &hearing, &snapshot)
                 }
                 Ok(Ok(snapshot)) => match hearing.patience(&snapshot) {
                     Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
@@ -205,6 +298,11 @@ impl Coordinator {
         let (mut replies, mut all_can, mut newest) = (self.ask_others(), self.has_caught_up(), 0);
         let mut is_confirmed = false;
         while let Some(reply) = replies.next().await {
+            if let Ok(its) = &reply
+                && self.weigh(its.marks).await.is_err()
+            {
+                return false;
+            }
             match reply {
                 Ok(its) if its.has_caught_up && its.cluster == self.catalog.cluster() => {
                     newest = newest.max(its.version);
@@ -222,6 +320,7 @@ impl Coordinator {
         all_can
             && (newest <= self.catalog.known().version
                 || self.catalog.unconfirmed().await.is_ok_and(|it| it.version >= newest))
+            && self.missed().is_none()
     }
 
     /// A coordinator that was added during a lapse is lost with its changes, so only a mirror can tell of it.
@@ -237,17 +336,20 @@ impl Coordinator {
         let known = self.catalog.known();
         let others =
             known.coordinators.iter().filter(|(name, at)| **name != self.name && !self.peers.is_silent(at));
-        let telling = others
-            .map(async |(name, address)| self.peers.call(address, &Follow { name: name.clone() }).await);
+        let telling = others.map(async |(name, address)| self.peers.call(address, &self.follow(name)).await);
         let telling: FuturesUnordered<_> = telling.collect();
         let _ = timeout(LAPSE, telling.count()).await;
+    }
+
+    fn follow(&self, name: &str) -> Follow {
+        Follow { name: name.into(), marks: self.marks.get() }
     }
 
     fn ask_others(&self) -> FuturesUnordered<impl Future<Output = Result<Followed>>> {
         let mut others = self.catalog.known().coordinators.as_ref().clone();
         others.remove(&self.name);
         let ask = |(name, address): (String, String)| async move {
-            self.call_unless_silent(&name, &address, &Follow { name: name.clone() }).await
+            self.call_unless_silent(&name, &address, &self.follow(&name)).await
         };
         others.into_iter().map(ask).collect()
     }
@@ -312,17 +414,21 @@ impl Coordinator {
             // The last entry too, since a coordinator can fork the log without starting again.
             let (known, oldest) = (self.catalog.known().version, self.catalog.oldest());
             let after = known.saturating_sub(1).max(oldest);
-            let (excerpt, disk) = self.order(worker, ReadMirror { after }).await?;
+            let (excerpt, disk, marks) = self.order(worker, ReadMirror { after }).await?;
             if excerpt.end() > known && adding.is_none() {
                 adding = Some(self.doubts.adding.read().await);
             }
             match self.catalog.catch_up(&excerpt).await {
                 Ok(0) => {}
-                Ok(versions) => tracing::warn!(
-                    worker = worker.name,
-                    versions,
-                    "the catalog was rolled back, and catches up"
-                ),
+                Ok(versions) => {
+                    tracing::warn!(
+                        worker = worker.name,
+                        versions,
+                        "the catalog was rolled back, and catches up"
+                    );
+                    self.doubts.lost_number.fetch_max(excerpt.end() + SKIPPED_AFTER_A_LOSS, Relaxed);
+                    self.doubt_if_behind();
+                }
                 // A log that has given way may not have been read since.
                 Err(_) if self.catalog.unconfirmed().await?.version > known => continue,
                 Err(_) if self.may_give_way() && self.catalog.is_superseded_by(&excerpt) => {
@@ -332,6 +438,7 @@ impl Coordinator {
                 Err(error) => self.overrule(worker, error).await?,
             }
             if excerpt.end() <= self.catalog.known().version {
+                self.weigh_word_of(worker, marks).await?;
                 let word = Word { disk: disk.clone(), has_mirror: excerpt.end() > 0 };
                 self.doubts.hearing.lock().note(round, worker, word);
                 return Ok(disk);
@@ -350,7 +457,7 @@ impl Coordinator {
         );
         let (mut pages, mut after) = (Vec::new(), 0);
         loop {
-            let (page, _) = self.order(worker, ReadMirror { after }).await?;
+            let (page, ..) = self.order(worker, ReadMirror { after }).await?;
             let Some(last) = page.last() else { return self.catalog.give_way_to(pages).await };
             pages.push(page);
             after = last;
@@ -363,17 +470,32 @@ fn without_workers(has_lost_data: bool) -> Error {
         "the catalog has no workers, but its cluster is not new; start the workers, and it will catch up from their \
          mirrors, or give that cluster up by starting the coordinators once with --new-cluster"
     } else {
-        "no worker has joined this catalog; start one"
+        "the catalog is empty; if this is a new cluster, start a coordinator once with --new-cluster, and if not, start \
+         the workers that it had, and it will catch up from their mirrors"
     };
     Error::transient("no_workers", message)
 }
 
-fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
+fn names_of_unheard(hearing: &Hearing, snapshot: &Snapshot) -> String {
     let unheard = hearing.unheard(snapshot);
-    let names = unheard.iter().take(MOST_NAMED).map(|worker| &worker.name).join(", ");
     let more = if unheard.len() > MOST_NAMED { " and others" } else { "" };
+    unheard.iter().take(MOST_NAMED).map(|worker| &worker.name).join(", ") + more
+}
+
+fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
+    let names = names_of_unheard(hearing, snapshot);
+    let names = if names.is_empty() { "any worker that has joined since" } else { &names };
     let message = format!(
-        "this coordinator cannot tell that the catalog is current until more workers answer; start {names}{more}, \
+        "the catalog was rolled back, and lacks changes that were acknowledged, up to snapshot {version}; start {names}, \
+         or put back its newest data, or give them up by starting every coordinator with --trust-catalog"
+    );
+    Error::transient("catalog_unavailable", message)
+}
+
+fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
+    let names = names_of_unheard(hearing, snapshot);
+    let message = format!(
+        "this coordinator cannot tell that the catalog is current until more workers answer; start {names}, \
          or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
     );
     Error::transient("catalog_unavailable", message)

@@ -5,7 +5,7 @@
 //! catalog then looks just like one that has lost what only those hosts know.
 //!
 //! Even then it gives the last host a moment. A worker's disk may be as old as the catalog's, as when they share
-//! it, and that cannot be seen.
+//! it, and that cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;

@@ -7,11 +7,13 @@
 //!
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that.
+//! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
 //! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
 mod announce;
 mod doubt;
 mod hearing;
+mod marks;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -29,6 +31,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::doubt::Doubts;
+use self::marks::Marks;
+pub(crate) use self::marks::MarksFile;
 use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
 
@@ -41,6 +45,12 @@ const LOAD_WITHIN: Duration = Duration::from_secs(20);
 const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
 /// How long a snapshot is kept from a query, for its number to be on the witnesses first.
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
+/// And then, if they do not have it, for other nodes to note it.
+const MARK_WITHIN: Duration = Duration::from_millis(200);
+/// How long the catalog's members are given to elect a leader. No election takes so long.
+const ELECT_WITHIN: Duration = Duration::from_secs(3);
+/// The same for a client that can ask elsewhere, and takes a longer silence for a fault.
+const LINE_WITHIN: Duration = Duration::from_millis(1350);
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
 /// A large mirror is left alone for so many times as long as it took to read.
 const SCRUB_PAUSES: u32 = 200;
@@ -60,8 +70,8 @@ struct ReadMirror {
 
 impl Request for ToWorker<ReadMirror> {
     const METHOD: &'static str = "read_mirror";
-    /// With the identity of the worker's disk.
-    type Reply = (Excerpt, String);
+    /// With the identity of the worker's disk, and its marks.
+    type Reply = (Excerpt, String, Marks);
 }
 
 impl Request for ToWorker<Excerpt> {
@@ -83,10 +93,11 @@ fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router
+    marks::routes(router, node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
-            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk))
+            let marks = node.marks.get();
+            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk, marks))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
             let excerpt = request.if_for(&node)?;
@@ -138,6 +149,10 @@ pub(crate) struct Witnesses {
     /// The last version that has been sent to the witnesses, whether or not they took it.
     offered: watch::Sender<u64>,
     wanted: Notify,
+    /// The last that they have taken.
+    witnessed: AtomicU64,
+    /// The last that other nodes have been asked to note in their place.
+    marked: AtomicU64,
 }
 
 impl Coordinator {
@@ -182,25 +197,52 @@ impl Coordinator {
         self.make_safe(version, LOAD_WITHIN).await
     }
 
-    /// What comes before every acknowledgment: enough hosts have the log this far, and the other coordinators
-    /// have read it, or else will doubt it.
+    /// What comes before every acknowledgment: enough hosts have the log this far, other nodes have noted that, and
+    /// the other coordinators have read it, or else will doubt it.
     async fn make_safe(&self, version: u64, within: Duration) -> Result<()> {
-        let witnessed = async {
-            let began = Instant::now();
-            while let Err(error) = self.witness(version).await {
-                if began.elapsed() > within {
-                    let message = format!("the change is made, but is not safe yet: {error}");
-                    return Err(Error::transient("outcome_unknown", message));
-                }
-                sleep(TRY_AGAIN_AFTER).await;
+        let began = Instant::now();
+        while let Err(error) = self.witness(version).await {
+            if began.elapsed() > within {
+                let message = format!("the change is made, but is not safe yet: {error}");
+                return Err(Error::transient("outcome_unknown", message));
             }
-            Ok(())
-        };
-        tokio::join!(witnessed, self.tell_others()).0
+            sleep(TRY_AGAIN_AFTER).await;
+        }
+        self.mark_acknowledged(version).await;
+        Ok(())
     }
 
-    /// Gives the witnesses a moment to mirror a version that is about to be shown. If the catalog then lost it, its
-    /// number would go to other rows. But an answer does not depend on them, so it goes ahead if they cannot.
+    /// The snapshot for a client to read, with every change that has been acknowledged. One that `may_leave` is told
+    /// sooner of a catalog that has no leader, and can ask another coordinator.
+    pub async fn snapshot_to_read(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+        let read = || self.catalog.latest_in_a_hurry(if may_leave { LINE_WITHIN } else { ELECT_WITHIN });
+        let (snapshot, recalled) = tokio::join!(read(), self.recall_marks());
+        let mut snapshot = snapshot?;
+        let is_news = |marks: &Marks| marks.acknowledged > snapshot.version || !self.bears_out(marks);
+        if let Some(news) = recalled.into_iter().filter(is_news).max_by_key(|marks| marks.acknowledged) {
+            // Most likely it was acknowledged during the read.
+            snapshot = read().await?;
+            if !self.bears_out(&news) {
+                self.weigh(news).await?;
+                snapshot = read().await?;
+            }
+        }
+        Ok(snapshot)
+    }
+
+    /// Comes before a version's number is shown, so that it never goes to other rows if the catalog loses it. The
+    /// witnesses are given a moment to mirror it. But an answer does not depend on them, so if they cannot, whoever is in
+    /// reach notes the number.
+    pub(crate) async fn reserve_number(&self, version: u64) {
+        self.offer_to_witnesses(version).await;
+        let Witnesses { witnessed, marked, .. } = &self.witnesses;
+        if witnessed.load(Relaxed).max(marked.load(Relaxed)) < version {
+            let _ = timeout(MARK_WITHIN, self.mark_shown(version)).await;
+            marked.fetch_max(version, Relaxed);
+        }
+    }
+
+    /// Gives the witnesses a moment to mirror a version.
     pub(crate) async fn offer_to_witnesses(&self, version: u64) {
         let mut offered = self.witnesses.offered.subscribe();
         if *offered.borrow() < version {
@@ -227,7 +269,9 @@ impl Coordinator {
 
     /// Has the witnesses mirror the log as far as `version`. One that fails is replaced by the next host in line.
     pub(crate) async fn witness(&self, version: u64) -> Result<()> {
-        self.mirror(0..=version).await
+        self.mirror(0..=version).await?;
+        self.witnesses.witnessed.fetch_max(version, Relaxed);
+        Ok(())
     }
 
     /// The same for the whole log, and has them drop the entries that a checkpoint has replaced. That takes sending

@@ -36,6 +36,7 @@ pub struct Read {
 
 impl Request for Read {
     const METHOD: &'static str = "exact.read";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Bytes;
 }
 

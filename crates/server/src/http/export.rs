@@ -76,7 +76,9 @@ pub async fn export(
         check_sql(sql).inspect_err(|error| gateway.audit(&caller, "export", sql).refused(error))?;
     }
     let sql = match export {
-        Export::Table(view) if gateway.coordinator.catalog.latest().await?.views.contains_key(&view) => {
+        Export::Table(view)
+            if gateway.coordinator.snapshot_to_read(false).await?.views.contains_key(&view) =>
+        {
             format!("SELECT * FROM {}", ballpark_plan::quoted(&view))
         }
         Export::Table(table) => {
@@ -100,7 +102,7 @@ async fn rows_of(
     table: &str,
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
-    let (snapshot, coordinator) = (coordinator.catalog.latest().await?, coordinator.clone());
+    let (snapshot, coordinator) = (coordinator.snapshot_to_read(false).await?, coordinator.clone());
     caller.require_not_shut_out(&snapshot.access)?;
     caller.require_read(&snapshot.access, table)?;
     let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot)));

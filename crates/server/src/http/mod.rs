@@ -267,7 +267,7 @@ async fn table(
     Authenticated(caller): Authenticated,
     Path(name): Path<String>,
 ) -> Result<Json<SchemaRef>, Refusal> {
-    let snapshot = gateway.coordinator.catalog.latest().await?;
+    let snapshot = gateway.coordinator.snapshot_to_read(false).await?;
     caller
         .require_read(&snapshot.access, &name)
         .inspect_err(|error| gateway.audit(&caller, "describe", &name).refused(error))?;

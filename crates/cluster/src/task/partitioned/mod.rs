@@ -49,5 +49,6 @@ pub(super) enum Answer {
 
 impl Request for Ask {
     const METHOD: &'static str = "probe";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Answer;
 }

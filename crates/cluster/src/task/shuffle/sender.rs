@@ -61,6 +61,7 @@ pub struct Page {
 
 impl Request for Pull {
     const METHOD: &'static str = "pull";
+    const WORKERS_MAY_ASK: bool = true;
     /// Nothing unless the sender has the parcels.
     type Reply = Option<Page>;
 }

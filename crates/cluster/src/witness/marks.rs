@@ -1,0 +1,201 @@
+//! How far the log is known to have gone, as noted in each node's own folder.
+//!
+//! A witness whose disk is rolled back with the catalog vouches for it in good faith. So before a change is acknowledged,
+//! its position is also noted by every coordinator and by workers on several hosts. Any one of them that has not been
+//! rolled back then keeps the catalog from serving without it.
+//!
+//! They also note the number of a snapshot that is shown while the witnesses cannot take it. A catalog that loses
+//! that snapshot skips its number.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::{Fingerprint, LAPSE, Snapshot, Worker};
+use ballpark_error::Error;
+use ballpark_storage::replace_file;
+use ballpark_transport::{Request, Router};
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{PARTITION, ToWorker};
+use crate::copies::with;
+use crate::{Coordinator, WorkerNode};
+
+const FILE: &str = "catalog-marks";
+/// Telling every worker would take a thousand syncs for each load.
+const HOSTS_TOLD: usize = 7;
+/// A worker whose disk is slow holds up an acknowledgment for no longer.
+const NOTE_WITHIN: Duration = Duration::from_millis(500);
+/// A reader asks one worker more than it waits for, so that a slow one costs nothing.
+const RECALLED_FROM: usize = 2;
+const RECALL_WITHIN: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Marks {
+    pub cluster: u128,
+    /// The last version that has been witnessed for a client.
+    pub acknowledged: u64,
+    pub fingerprint: Fingerprint,
+    /// The last that has been shown without that.
+    pub shown: u64,
+}
+
+impl Marks {
+    fn and(self, news: Self) -> Self {
+        if news.cluster != self.cluster {
+            return if news == Self::default() { self } else { news };
+        }
+        let later = if news.acknowledged > self.acknowledged { news } else { self };
+        Self { shown: self.shown.max(news.shown), ..later }
+    }
+}
+
+pub(crate) struct MarksFile {
+    dir: PathBuf,
+    held: Mutex<Marks>,
+    written: Arc<tokio::sync::Mutex<Marks>>,
+}
+
+impl MarksFile {
+    /// One that is damaged says nothing.
+    pub fn open(dir: &Path) -> Self {
+        let read = || {
+            let bytes = fs::read(dir.join(FILE)).ok()?;
+            let (checksum, body) = bytes.split_first_chunk()?;
+            postcard::from_bytes(body).ok().filter(|_| xxh3_64(body) == u64::from_le_bytes(*checksum))
+        };
+        let marks = read().unwrap_or_default();
+        Self { dir: dir.into(), held: Mutex::new(marks), written: Arc::new(marks.into()) }
+    }
+
+    pub(super) fn get(&self) -> Marks {
+        *self.held.lock()
+    }
+
+    /// In memory, until the next [`Self::write`].
+    pub(super) fn raise(&self, news: Marks) {
+        let mut held = self.held.lock();
+        *held = held.and(news);
+    }
+
+    pub(super) fn forget(&self) {
+        *self.held.lock() = Marks::default();
+    }
+
+    /// A disk that is full or failing holds nothing up: the mirrors are what makes a change safe.
+    pub(super) async fn write(&self) {
+        let mut written = self.written.clone().lock_owned().await;
+        let (dir, marks) = (self.dir.clone(), self.get());
+        if *written == marks {
+            return;
+        }
+        let write = move || {
+            let body = postcard::to_stdvec(&marks).map_err(Error::bug)?;
+            replace_file(&dir, FILE, &[&xxh3_64(&body).to_le_bytes()[..], &body].concat())?;
+            *written = marks;
+            Ok::<_, Error>(())
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
+            tracing::debug!(%error, "could not note how far the catalog has gone");
+        }
+    }
+}
+
+impl Request for ToWorker<Marks> {
+    const METHOD: &'static str = "note_marks";
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecallMarks;
+
+impl Request for ToWorker<RecallMarks> {
+    const METHOD: &'static str = "recall_marks";
+    type Reply = Marks;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForgetMarks;
+
+impl Request for ToWorker<ForgetMarks> {
+    const METHOD: &'static str = "forget_marks";
+    type Reply = ();
+}
+
+pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    router
+        .call(with(node, |node, request: ToWorker<Marks>| async move {
+            node.marks.raise(request.if_for(&node)?);
+            node.marks.write().await;
+            Ok(())
+        }))
+        .call(with(node, |node, request: ToWorker<RecallMarks>| async move {
+            request.if_for(&node).map(|RecallMarks| node.marks.get())
+        }))
+        .call(with(node, |node, request: ToWorker<ForgetMarks>| async move {
+            request.if_for(&node)?;
+            node.marks.forget();
+            node.marks.write().await;
+            Ok(())
+        }))
+}
+
+impl Coordinator {
+    /// The workers that are told, of those that answer.
+    pub(super) fn markers<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
+        let answers = |worker: &Worker| !self.peers.is_silent(&worker.address);
+        snapshot.one_on_each_host(PARTITION, answers).take(HOSTS_TOLD).collect()
+    }
+
+    pub(super) async fn mark_acknowledged(&self, version: u64) {
+        let (cluster, fingerprint) = (self.catalog.cluster(), self.catalog.fingerprint(version));
+        self.spread(Marks { cluster, acknowledged: version, fingerprint, shown: 0 }).await
+    }
+
+    pub(super) async fn mark_shown(&self, version: u64) {
+        self.spread(Marks { cluster: self.catalog.cluster(), shown: version, ..Marks::default() }).await
+    }
+
+    async fn spread(&self, news: Marks) {
+        self.marks.raise(news);
+        let (marks, snapshot) = (self.marks.get(), self.catalog.known());
+        let noting = join_all(self.markers(&snapshot).into_iter().map(|worker| self.order(worker, marks)));
+        let _ = tokio::join!(
+            timeout(LAPSE, self.marks.write()),
+            timeout(NOTE_WITHIN, noting),
+            self.tell_others()
+        );
+    }
+
+    /// What a few workers have been told. Another coordinator may have acknowledged a change, and failed to reach this one.
+    pub(super) async fn recall_marks(&self) -> Vec<Marks> {
+        let (snapshot, mut recalled) = (self.catalog.known(), Vec::new());
+        if snapshot.coordinators.keys().any(|name| *name != self.name) {
+            let asked = self.markers(&snapshot).into_iter().take(RECALLED_FROM + 1);
+            let replies: FuturesUnordered<_> = asked.map(|worker| self.order(worker, RecallMarks)).collect();
+            let mut replies = replies.filter_map(|reply| ready(reply.ok())).take(RECALLED_FROM);
+            let recalling = async {
+                while let Some(marks) = replies.next().await {
+                    recalled.push(marks);
+                }
+            };
+            let _ = timeout(RECALL_WITHIN, recalling).await;
+        }
+        recalled
+    }
+
+    /// Whether the log, as far as it has been read, has the change that was acknowledged.
+    pub(super) fn bears_out(&self, marks: &Marks) -> bool {
+        marks.acknowledged == 0
+            || Some(marks.cluster) != self.cluster()
+            || marks.acknowledged <= self.catalog.known().version
+                && self.catalog.fingerprint(marks.acknowledged).matches(marks.fingerprint)
+    }
+}

@@ -1,0 +1,24 @@
+# A worker's certificate was as good as a coordinator's
+
+**How it showed.** With a worker's files one could start a coordinator with one's own tokens and read any table, list and cancel everybody's queries,
+and drop a table by adding the entry to a mirror.
+
+**Cause.** All nodes had one certificate, and believed each other.
+
+**Fix.** A coordinator asks with the catalog's certificate, which no worker has. Each connection's role is found at its handshake, and the router refuses a
+worker every request but those that declare `WORKERS_MAY_ASK`: joining, and the parts of a task that workers ask of each other. What passes through
+a worker is signed with the coordinators' key: a cancel that it relays, and each record of the log, with its version. A catalog takes no unsigned record from
+a mirror, unless it is empty or its own last record is unsigned, as after an upgrade or a change of keys.
+
+A worker may be given any segment, so its key can still read rows, by a program that speaks the nodes' protocol. It can also lie about results.
+No role can prevent either, and the documents say so.
+
+**Test.** `test_a_workers_files_*`, `test_a_worker_cannot_change_*` and `test_credentials_from_before_*` in tests/defects/test_catalog.py, and
+`test_a_workers_certificate_*` in test_sharing.py. The first now gives the thief a catalog key of its own and `--trust-catalog`, so that its coordinator does start.
+The relay in `node_protocol.rs` passes requests on as a coordinator, or most would be refused unread.
+
+**Cost.** No new keys. Every coordinator needs `catalog/`, also with the embedded catalog. A worker with earlier credentials and without that folder does not
+start until the catalog's authority is appended to its own, and says so. Records are 32 bytes longer, which earlier readers pass over, so the format is the same.
+The node protocol is version 11.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# H25: some clients still waited for a catalog that could not answer
+
+**How it showed.** With the members paused, PostgreSQL and Flight clients waited 5 s for their error. With members that answered but had no leader, HTTP was silent for 3 s.
+
+**Cause.** [The first fix](bug-h25-silence-without-the-catalog.md) was only for queries over HTTP, and waited out an election.
+
+**Fix.** Every read for a client, be it a query, a listing, an export, a backup or the start of a load, is refused after 1.2 s if the members are out of sight.
+If they are in sight, a query over HTTP is refused after 1.35 s. The others cannot move to another coordinator, and give an election 3 s.
+
+**Test.** `test_a_postgres_client_hears_at_once_*` and `test_H25_*` in tests/defects/test_catalog.py.
+
+**Cost.** An election of over 1.35 s, which takes a split vote, now refuses the queries over HTTP that came at its start.
+
+**Who tried to break it.** Nobody yet.
