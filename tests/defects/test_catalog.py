@@ -464,12 +464,15 @@ def test_D14_any_node_that_was_told_of_a_load_keeps_a_rolled_back_witness_from_v
     cluster.manage("down")
     workers = sorted([*WORKERS, "worker-3"], key=lambda name: newest(mirror(cluster, name)))
     others, (rolled_back, lost) = workers[:2], workers[2:]
-    spared = {"the_coordinator": ["coordinator-0"], "another_coordinator": ["coordinator-1"], "other_workers": others}
-    put_back = photograph(cluster, set(cluster.nodes) - {lost, *spared[remembers]})
+    spared = {"the_coordinator": "coordinator-0", "another_coordinator": "coordinator-1"}.get(remembers)
+    put_back = photograph(cluster, {"coordinator-0", "coordinator-1", rolled_back} - {spared})
     cluster.manage("up")
     cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), env={"BALLPARK_URL": cluster.urls[0]})
     cluster.manage("down")
     put_back()
+    # They keep their segments, which may be the load's only copies.
+    for name in others if spared else ():
+        (data_dir(cluster, name) / "catalog-marks").unlink(missing_ok=True)
     for name in ["coordinator-1"] * (remembers == "another_coordinator") + ["coordinator-0", rolled_back, *others]:
         cluster.start(name)
     eventually(lambda: listens(cluster))
