@@ -6,7 +6,7 @@ served, with no tables, and would have taken loads. So it did on a catalog that 
 **Cause.** [The first fix](bug-d10-founding-unasked.md) took silence for proof that there had been no cluster. No disk in reach can tell the two apart.
 
 **Fix.** Only the operator can. A catalog with no workers serves only with `--new-cluster`, or on the word of a coordinator that is serving.
-Otherwise it waits, and names both ways out. `cluster up` gives the flag until a worker has first joined, which `cluster.json` records.
+Otherwise it waits, and names both ways out. `ballpark cluster` sees every node's folder, running or not, and gives the flag only if none knows of any data.
 
 **Test.** `test_no_cluster_is_founded_unasked_*` and `test_D10_*` in tests/defects/test_catalog.py.
 

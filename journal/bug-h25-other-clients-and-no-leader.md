@@ -5,10 +5,10 @@
 **Cause.** [The first fix](bug-h25-silence-without-the-catalog.md) was only for queries over HTTP, and waited out an election.
 
 **Fix.** Every read for a client, be it a query, a listing, an export, a backup or the start of a load, is refused after 1.2 s if the members are out of sight.
-If they are in sight, a query over HTTP is refused after 1.35 s. The others cannot move to another coordinator, and give an election 3 s.
+So is a query over HTTP if most members say that they have no leader. The others cannot move to another coordinator, and give an election 3 s.
 
 **Test.** `test_a_postgres_client_hears_at_once_*` and `test_H25_*` in tests/defects/test_catalog.py.
 
-**Cost.** An election of over 1.35 s, which takes a split vote, now refuses the queries over HTTP that came at its start.
+**Cost.** An election of over 1.2 s, which takes a split vote, now refuses the queries over HTTP that came at its start. A catalog that has a leader, and is only slow, is still given 3 s.
 
 **Who tried to break it.** Nobody yet.

@@ -23,6 +23,9 @@ use crate::{
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 /// A reader in a hurry looks for the log's members after the first of these, and gives them the second to answer.
 const HURRY: (Duration, Duration) = (Duration::from_millis(700), Duration::from_millis(500));
+/// No election takes so long.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
+const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
 
@@ -127,22 +130,21 @@ impl Catalog {
         Ok(self.known())
     }
 
-    /// The same, for a client that is owed a word at once. It does not wait for a log that is out of reach, and gives
-    /// one whose members are in sight only so much `patience` to elect a leader.
-    pub async fn latest_in_a_hurry(&self, patience: Duration) -> Result<Arc<Snapshot>> {
+    /// The same, for a client that is owed a word at once. It does not wait for a log that is out of reach.
+    pub async fn latest_in_a_hurry(&self, waits_for_elections: bool) -> Result<Arc<Snapshot>> {
         let until_lost = async {
             sleep(HURRY.0).await;
             loop {
                 let (is_in_sight, ()) = tokio::join!(self.log.is_in_sight(HURRY.1), sleep(HURRY.1));
-                if !is_in_sight && self.standing().unread_for() >= LAPSE {
+                if self.standing().unread_for() >= if is_in_sight { GIVEN_UP_AFTER } else { LAPSE } {
                     break;
                 }
             }
         };
-        let until_overdue = async {
-            sleep(patience).await;
-            while self.standing().unread_for() < patience {
-                sleep(HURRY.1).await;
+        let until_leaderless = async {
+            sleep(LAPSE).await;
+            while self.standing().unread_for() < LAPSE || !self.log.has_no_leader(HURRY.1).await {
+                sleep(LOOK_FOR_LEADER_EVERY).await;
             }
         };
         let message = "the catalog has no quorum that this coordinator can reach; try again";
@@ -150,7 +152,7 @@ impl Catalog {
             biased;
             latest = self.latest() => latest,
             () = until_lost => Err(Error::transient("catalog_unavailable", message)),
-            () = until_overdue => Err(Error::transient("catalog_unavailable", message)),
+            () = until_leaderless, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
         }
     }
 

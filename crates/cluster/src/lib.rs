@@ -29,4 +29,5 @@ pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{QueryRequest, RunningQuery, State, Update};
 pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};
+pub use witness::has_marks;
 pub use worker::{WorkerNode, WorkerOptions};

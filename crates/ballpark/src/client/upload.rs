@@ -117,6 +117,15 @@ impl Client {
         self.insist(&Load::default(), attempt).await
     }
 
+    /// For a command that has found its rows in the table already. Whatever put them there may not have been acknowledged.
+    pub(super) async fn require_safe(&self, table: &str) -> Result<()> {
+        let attempt = async |coordinator: &Coordinator| {
+            let request = self.request(coordinator, Method::GET, &["tables", table, "sources"]);
+            Ok(reply_to(coordinator, request.query(&[("safe", true)])).await)
+        };
+        self.insist::<Sources>(&Load::default(), attempt).await.map(drop)
+    }
+
     /// Runs a statement for its effect.
     pub(super) async fn execute(&self, sql: String) -> Result<()> {
         self.query(Query::new(sql)).try_for_each(async |_| Ok(())).await

@@ -27,9 +27,6 @@ pub struct Manifest {
     pub tokens: FirstTokens,
     pub copies: u32,
     pub nodes: Vec<Node>,
-    /// No worker has ever joined, so an empty catalog has lost nothing.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_new: bool,
     #[serde(skip)]
     pub dir: PathBuf,
 }

@@ -15,7 +15,6 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ballpark_cluster::has_joined;
 use ballpark_error::{Error, Result};
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -36,6 +35,8 @@ const FAIL_WITHIN: Duration = Duration::from_millis(200);
 const CLIENTS_MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// For a process that was just killed to let go of its files.
 const DEATH_TAKES: Duration = Duration::from_secs(5);
+/// For one that was just asked to stop, unless it has long queries to finish.
+const STOP_WITHIN: Duration = Duration::from_secs(30);
 
 /// So many workers to a core are started with `--crowded`.
 const CROWDED: usize = 4;
@@ -166,6 +167,12 @@ impl Up {
             Err(error) if error.code == "no_cluster" => self.describe()?,
             found => found?,
         };
+        let is_stopping = |node: &&Node| process::is_running(&cluster, node) && process::is_stopping(&cluster, node);
+        let stopping: Vec<_> = cluster.nodes.iter().filter(is_stopping).collect();
+        if !process::ended(&cluster, &stopping, STOP_WITHIN).await {
+            let message = "a node has been asked to stop, and has yet to; try again once its queries have ended";
+            return Err(Error::transient("node_running", message));
+        }
         let dying: Vec<_> = cluster.nodes.iter().filter(|node| process::is_dying(node)).collect();
         process::ended(&cluster, &dying, DEATH_TAKES).await;
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
@@ -174,11 +181,6 @@ impl Up {
             process::stop(&cluster, &stopped.iter().map(|&node| &cluster.nodes[node]).collect::<Vec<_>>())
                 .await?;
             return Err(error);
-        }
-        if cluster.is_new {
-            let _lock = manifest::lock(dir)?;
-            cluster = Manifest { is_new: false, ..Manifest::read(dir)? };
-            cluster.write()?;
         }
         Ok(cluster)
     }
@@ -192,8 +194,7 @@ impl Up {
         let tokens =
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
-        let mut cluster =
-            Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], is_new: true, dir };
+        let mut cluster = Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], dir };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
@@ -272,9 +273,6 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
 
 /// Starts the nodes, records their processes, and waits until they serve.
 async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
-    // The first `cluster up` may have been interrupted, and its nodes have gone on without it.
-    cluster.is_new =
-        cluster.is_new && !cluster.with_role(Role::Worker).any(|worker| has_joined(&worker.data_dir));
     let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
     let mut claims = Claims::new(&cluster.dir, ports.collect());
     for &node in nodes {

@@ -4,11 +4,13 @@
 //! input, and it is running for exactly as long as that lock is held.
 
 use std::fs::{self, File, OpenOptions};
+use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use ballpark_cluster::{has_joined, has_marks};
 use ballpark_error::{Error, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -24,6 +26,7 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 const GRACE: Duration = Duration::from_secs(15);
 /// The same, for one that first lets its clients' queries and loads run to their end.
 const DRAIN: Duration = Duration::from_secs(600);
+const LOG_TAIL: u64 = 64 << 10;
 
 fn lock_file(cluster: &Manifest, node: &Node) -> Result<File> {
     fs::create_dir_all(cluster.dir.join("run"))?;
@@ -41,12 +44,38 @@ pub fn is_running(cluster: &Manifest, node: &Node) -> bool {
 
 /// Whether the node has been killed or has ended. It keeps its lock until the last of its threads is gone.
 pub fn is_dying(node: &Node) -> bool {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap_or_default();
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim();
-    let pending = u64::from_str_radix(field("ShdPnd:"), 16).unwrap_or_default();
-    pending & (1 << (Signal::SIGKILL as u32 - 1)) != 0
-        || field("State:").starts_with('Z')
+    is_pending(node, Signal::SIGKILL)
+        || status_of(node, "State:").starts_with('Z')
         || kill(Pid::from_raw(node.pid as i32), None).is_err()
+}
+
+fn is_pending(node: &Node, signal: Signal) -> bool {
+    let pending = u64::from_str_radix(&status_of(node, "ShdPnd:"), 16).unwrap_or_default();
+    pending & (1 << (signal as u32 - 1)) != 0
+}
+
+fn status_of(node: &Node, field: &str) -> String {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap_or_default();
+    status.lines().find_map(|line| line.strip_prefix(field)).unwrap_or_default().trim().into()
+}
+
+/// Unlike a coordinator, this command sees the folders of nodes that are down.
+fn is_new(cluster: &Manifest) -> bool {
+    !cluster.with_role(Role::Worker).any(|worker| has_joined(&worker.data_dir))
+        && !cluster.with_role(Role::Coordinator).any(|coordinator| has_marks(&coordinator.data_dir))
+}
+
+/// Whether the node has been asked to stop. Its log says so, once the signal has arrived.
+pub fn is_stopping(cluster: &Manifest, node: &Node) -> bool {
+    let tail = || {
+        let (mut log, mut tail) = (File::open(log_path(cluster, node))?, Vec::new());
+        log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
+        log.read_to_end(&mut tail).map(|_| String::from_utf8_lossy(&tail).into_owned())
+    };
+    let said = |log: &str, word| log.rfind(&format!(r#""level":"INFO","message":"{word}""#));
+    is_pending(node, Signal::SIGTERM)
+        || is_pending(node, Signal::SIGINT)
+        || tail().is_ok_and(|log| said(&log, "stopping") > said(&log, "starting"))
 }
 
 pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
@@ -59,7 +88,7 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);
-    if node.role == Role::Coordinator && cluster.is_new {
+    if node.role == Role::Coordinator && is_new(cluster) {
         command.env("BALLPARK_NEW_CLUSTER", "true");
     }
     if cluster.nodes.len() > cores() {

@@ -28,7 +28,7 @@ use async_trait::async_trait;
 use ballpark_error::{Error, Result};
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KeyValue,
-    KvClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
+    KvClient, MaintenanceClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
@@ -105,6 +105,8 @@ struct Packed {
 
 pub struct Etcd {
     members: Vec<KvClient>,
+    /// The same members, for asking how they are.
+    statuses: Vec<MaintenanceClient>,
     /// The order in which members are asked. Those whose answers counted last come first.
     favourites: Mutex<Vec<usize>>,
     /// The last record that was offered. One is enough, since a coordinator's commits take turns.
@@ -113,12 +115,13 @@ pub struct Etcd {
 
 impl Etcd {
     pub async fn connect(access: &EtcdAccess) -> Result<Self> {
-        let mut members = Vec::new();
+        let (mut members, mut statuses) = (Vec::new(), Vec::new());
         for member in &access.members {
-            let client = access.client(member).await?.kv_client();
-            members.push(client.max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
+            let client = access.client(member).await?;
+            statuses.push(client.maintenance_client());
+            members.push(client.kv_client().max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
         }
-        Ok(Self { favourites: Mutex::new((0..members.len()).collect()), members, offered: Mutex::default() })
+        Ok(Self { favourites: Mutex::new((0..members.len()).collect()), members, statuses, offered: Mutex::default() })
     }
 
     /// Sends the transaction to one member after another, without giving up on any, until one answers.
@@ -364,6 +367,14 @@ impl Log for Etcd {
             matches!(timeout(within, local).await, Ok(Ok(_)))
         });
         2 * join_all(answers).await.into_iter().filter(|&answered| answered).count() > self.members.len()
+    }
+
+    async fn has_no_leader(&self, within: Duration) -> bool {
+        let answers: FuturesUnordered<_> = (self.statuses.iter().cloned())
+            .map(async |mut member| matches!(timeout(within, member.status()).await, Ok(Ok(its)) if its.leader() == 0))
+            .collect();
+        let most = self.members.len() / 2 + 1;
+        answers.filter(|&has_none| std::future::ready(has_none)).take(most).count().await == most
     }
 }
 

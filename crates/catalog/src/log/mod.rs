@@ -30,6 +30,11 @@ pub trait Log: Send + Sync {
     async fn is_in_sight(&self, _within: Duration) -> bool {
         true
     }
+
+    /// Whether most of its members say so within that time.
+    async fn has_no_leader(&self, _within: Duration) -> bool {
+        false
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

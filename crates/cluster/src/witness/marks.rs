@@ -57,6 +57,11 @@ impl Marks {
     }
 }
 
+/// Whether a node's folder knows of a cluster that has been used.
+pub fn has_marks(dir: &Path) -> bool {
+    dir.join(FILE).exists()
+}
+
 pub(crate) struct MarksFile {
     dir: PathBuf,
     held: Mutex<Marks>,

@@ -33,6 +33,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::doubt::Doubts;
 use self::marks::Marks;
 pub(crate) use self::marks::MarksFile;
+pub use self::marks::has_marks;
 use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
 
@@ -47,10 +48,6 @@ const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
 const MARK_WITHIN: Duration = Duration::from_millis(200);
-/// How long the catalog's members are given to elect a leader. No election takes so long.
-const ELECT_WITHIN: Duration = Duration::from_secs(3);
-/// The same for a client that can ask elsewhere, and takes a longer silence for a fault.
-const LINE_WITHIN: Duration = Duration::from_millis(1350);
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
 /// A large mirror is left alone for so many times as long as it took to read.
 const SCRUB_PAUSES: u32 = 200;
@@ -188,7 +185,7 @@ impl Coordinator {
 
     /// Returns once a statement that found nothing to do may be acknowledged. It may be the repetition of one that
     /// is not safe yet.
-    pub(crate) async fn witness_nothing(&self) -> Result<()> {
+    pub async fn witness_nothing(&self) -> Result<()> {
         self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await
     }
 
@@ -215,7 +212,7 @@ impl Coordinator {
     /// The snapshot for a client to read, with every change that has been acknowledged. One that `may_leave` is told
     /// sooner of a catalog that has no leader, and can ask another coordinator.
     pub async fn snapshot_to_read(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
-        let read = || self.catalog.latest_in_a_hurry(if may_leave { LINE_WITHIN } else { ELECT_WITHIN });
+        let read = || self.catalog.latest_in_a_hurry(!may_leave);
         let (snapshot, recalled) = tokio::join!(read(), self.recall_marks());
         let mut snapshot = snapshot?;
         let is_news = |marks: &Marks| marks.acknowledged > snapshot.version || !self.bears_out(marks);

@@ -140,6 +140,7 @@ impl Job<'_> {
             // A replacement takes all its files, since it deletes what they brought before.
             self.files.retain(|file| self.replacing.is_some() || is_new(file));
             if !has_more {
+                self.client.require_safe(table).await?;
                 (self.say)("Nothing was added twice.");
                 return self.drop_note().await;
             }

@@ -102,7 +102,7 @@ async fn catch_up(
         }
     }
     if files.is_empty() && stale.is_none() {
-        return Ok(false);
+        return client.require_safe(&target.table).await.map(|()| false);
     }
     listing.notes.iter().for_each(|note| println!("{}", printable_lines(note)));
     let replacing = stale.map(|_| Replacing::All);

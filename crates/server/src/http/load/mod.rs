@@ -200,6 +200,9 @@ async fn sources(
     allowed.inspect_err(|error| gateway.audit(&caller, "load", staged_for(&table)).refused(error))?;
     let coordinator = &gateway.coordinator;
     let snapshot = coordinator.catalog.latest().await?;
+    if options.contains_key("safe") {
+        coordinator.witness_nothing().await?;
+    }
     Ok(Json(Sources {
         table_id: snapshot.tables.get(&table).map(|table| table.id),
         snapshot: snapshot.version,
