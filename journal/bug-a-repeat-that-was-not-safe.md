@@ -11,4 +11,4 @@ rollback of the catalog would have brought the view back. So it was with `CREATE
 
 **Cost.** With one host up, these fail even if there has long been nothing to do.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, repeated a DELETE, an UPDATE, a REVOKE, ADD and DROP COLUMN, a load id and the deletion of a saved query while one host could mirror. None was acknowledged. **A repeated `sync` [was](bug-a-sync-that-was-not-safe.md).**

@@ -11,4 +11,4 @@ announcement makes the coordinators send it all anew.
 
 **Cost.** About half a percent of a core on each worker with a mirror, at most.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, took the last entry, the lineage, all entries and the whole folder from two running witnesses, and cut their checkpoints short. Nine seconds after each, the catalog and the third witness were lost, and every row came back.

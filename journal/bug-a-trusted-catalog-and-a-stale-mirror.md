@@ -11,4 +11,4 @@ a load. With every worker up, the count was 1,000 for 1,005.
 
 **Cost.** With the flag and two hosts down, a coordinator starts 2 s later. A worker that comes later than that is still overruled.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave the flag to two coordinators at once, on a catalog that was old and not empty, with one stale witness among four workers. Both had the load.

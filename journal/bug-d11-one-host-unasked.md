@@ -10,4 +10,4 @@
 
 **Cost.** A coordinator that is started by hand for workers on one host needs the flag. `cluster up` gives it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried INSERT, CREATE TABLE AS, UPDATE, DELETE, `restore`, `--replace` and `sync` on two workers of one host without the flag. Each was refused.

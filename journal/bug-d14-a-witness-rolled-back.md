@@ -25,7 +25,7 @@ silently, and of every other record of it. When B returns the coordinators stop 
 
 **Test.** `test_D14_any_node_*` and `test_D14_a_load_that_every_witness_*` in tests/defects/test_catalog.py. The second run is
 `test_a_load_is_not_missed_when_*`, which is expected to fail. The test of a fork in `rollback.rs` says that every disk that is up is as old as the catalog. It
-now removes the marks too, or that would be untrue and there would be no fork. Its assertions are the same.
+now removes the marks too, or that would be untrue and there would be no fork. So does the test in `catalog.rs` of what plain etcd would do. Their assertions are the same.
 
 **Cost.** Each acknowledgment waits for one more round of calls and syncs, after the mirrors: for a slow worker, at most 0.5 s. Each node's folder has one more
 file. The node protocol is version 11.

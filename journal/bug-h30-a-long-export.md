@@ -10,4 +10,4 @@
 
 **Cost.** Replaced files stay on the disks until the oldest export ends.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, held an export up over a growth of the partitions, a DELETE, a new worker, a retirement and the loss of a worker, with 2 s of history. All 3 million rows came.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent EXPLAIN ANALYZE, an EXPLAIN of a union, CREATE TABLE AS, DELETE, INSERT, CREATE PROJECTION and CREATE VIEW to a coordinator that was cut off. Each was answered or sent away within 10 s.

@@ -16,4 +16,4 @@ A coordinator that has given up on its catalog stops leading upkeep.
 **Cost.** Each read goes to two members side by side, which doubles the reads in Raft's log. A coordinator that reaches only one
 member cannot serve.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, flipped bits in the checkpoint, its version and the entries under each member in turn, with loads, checkpoints and a restart of a coordinator meanwhile. Both coordinators had every row each time.

@@ -12,4 +12,4 @@ each in `growing.rs` and `projections.rs`.
 
 **Cost.** One that was acknowledged with one host up has to be made again, if the catalog is rolled back before another returns.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, grew the partitions and dropped a projection with one host of four up, and then lost the catalog. Sums and a self-join were right after the next load, and `retire` was not acknowledged.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, cut the first two of three coordinators from the workers, and killed a worker. The third led, and made the copies again, so that the table outlived a second loss.

@@ -11,4 +11,4 @@ too.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, resumed after an inner view was narrowed, after a view or a table was closed and dropped, and after a name was used again, and was refused. **A table that was renamed, closed and dropped [was read](bug-resume-reads-a-renamed-and-dropped-table.md).**

@@ -12,4 +12,4 @@ started waited for it until the command gave up.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, killed every node and ran `cluster up` at once, eight times, and none was skipped. **With SIGTERM [some were](bug-up-after-a-stop.md).**

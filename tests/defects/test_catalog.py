@@ -144,6 +144,26 @@ def test_D12_no_statement_that_finds_nothing_to_do_acknowledges_what_is_not_safe
     eventually(lambda: cluster.last(statement)["state"] == "exact")
 
 
+def test_D12_sync_does_not_call_a_table_in_step_whose_rows_are_not_safe(up):
+    """The first `sync` has committed, but only one witness can write its mirror."""
+    cluster = up("--workers 2")
+    source = parquet(cluster, "lake/a.parquet", ids(0, 5)).parent
+    cluster.kill("worker-1")
+    shutil.rmtree(mirror(cluster, "worker-1"))
+    mirror(cluster, "worker-1").symlink_to("nowhere/catalog")
+    cluster.start("worker-1")
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+    with subprocess.Popen([BINARY, "sync", "t", source], env=variables) as first:
+        try:
+            eventually(lambda: count_or_none(cluster))
+        finally:
+            first.kill()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        assert cluster.run("sync", "t", source, check=False, timeout=4).returncode != 0
+    mirror(cluster, "worker-1").unlink()
+    assert "in step" in cluster.run("sync", "t", source).stdout
+
+
 def test_D12_a_change_of_layout_needs_no_witness_and_its_rollback_changes_no_answer(up):
     cluster = up("--workers 3 --partitions 4")
     cluster.load("t", ids(0, 1000), "--shard-key id")
@@ -376,6 +396,20 @@ def test_up_starts_a_node_that_was_killed_and_has_yet_to_let_go_of_its_files(up)
         cluster.manage("up")
         letting_go.join()
     assert count(cluster) == 1000
+
+
+def test_up_starts_a_node_that_was_asked_to_stop_and_has_yet_to(up):
+    cluster = up("--workers 1")
+    cluster.load("t", ids(0, 1000))
+    stopping = cluster.nodes["worker-0"]["pid"]
+    cluster.pause("worker-0")
+    eventually(lambda: "T (stopped)" in Path(f"/proc/{stopping}/status").read_text())
+    os.kill(stopping, signal.SIGTERM)
+    waking = threading.Timer(1, os.kill, (stopping, signal.SIGCONT))
+    waking.start()
+    cluster.manage("up")
+    waking.join()
+    assert cluster.nodes["worker-0"]["pid"] != stopping and count(cluster) == 1000
 
 
 @contextlib.contextmanager

@@ -204,6 +204,7 @@ def test_S09_a_name_is_checked_for_what_it_stands_for(up):
     [
         ("SELECT SUM(pay) FROM sales", ["DROP VIEW sales"]),
         ("SELECT SUM(x) FROM t", ["ALTER TABLE t RENAME TO u", "REVOKE SELECT ON u FROM PUBLIC"]),
+        ("SELECT SUM(x) FROM t", ["ALTER TABLE t RENAME TO u", "REVOKE SELECT ON u FROM PUBLIC", "DROP TABLE u"]),
     ],
 )
 def test_a_resume_token_does_not_read_what_has_been_taken_back(up, sql, taking_back):

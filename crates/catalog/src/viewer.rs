@@ -50,9 +50,19 @@ impl Snapshot {
             viewer.require_read(&latest.access, name)?;
         }
         // It may have been renamed since, and closed under its new name.
-        let older = table.filter(|_| self.version < latest.version);
-        let now = older.and_then(|table| latest.tables.values().find(|it| it.id == table.id));
-        now.map_or(Ok(()), |table| viewer.require_read(&latest.access, &table.name))
+        let Some(older) = table.filter(|_| self.version < latest.version) else { return Ok(()) };
+        if let Some(now) = latest.tables.values().find(|it| it.id == older.id) {
+            return viewer.require_read(&latest.access, &now.name);
+        }
+        // It has been dropped, under a name that is no longer known. That is none that has had one table all along.
+        let is_anothers = |name: &String| {
+            self.tables.get(name).zip(latest.tables.get(name)).is_some_and(|(then, now)| then.id == now.id)
+        };
+        let mut names = latest.access.readers.keys().filter(|name| !is_anothers(name));
+        if names.any(|name| viewer.require_read(&latest.access, name).is_err()) {
+            return Err(Error::user("forbidden", format!("{name} has been dropped; send the query afresh")));
+        }
+        Ok(())
     }
 
     /// Of a table or view that a statement creates, changes or drops.

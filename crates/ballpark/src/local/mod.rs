@@ -167,10 +167,12 @@ impl Up {
             Err(error) if error.code == "no_cluster" => self.describe()?,
             found => found?,
         };
-        let is_stopping = |node: &&Node| process::is_running(&cluster, node) && process::is_stopping(&cluster, node);
+        let is_stopping =
+            |node: &&Node| process::is_running(&cluster, node) && process::is_stopping(&cluster, node);
         let stopping: Vec<_> = cluster.nodes.iter().filter(is_stopping).collect();
         if !process::ended(&cluster, &stopping, STOP_WITHIN).await {
-            let message = "a node has been asked to stop, and has yet to; try again once its queries have ended";
+            let message =
+                "a node has been asked to stop, and has yet to; try again once its queries have ended";
             return Err(Error::transient("node_running", message));
         }
         let dying: Vec<_> = cluster.nodes.iter().filter(|node| process::is_dying(node)).collect();

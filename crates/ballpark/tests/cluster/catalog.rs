@@ -120,7 +120,7 @@ fn a_rolled_back_member_cannot_vote_a_load_away() -> Result<()> {
     harness.check(COUNT)
 }
 
-/// What plain etcd does with the same disks, when no worker has a mirror, and so the proof that the test above can fail.
+/// What plain etcd does with the same disks, when no other node knows better, and so the proof that the test above can fail.
 #[test]
 fn disks_that_an_operator_trusts_do_lose_the_load() -> Result<()> {
     let harness = Harness::start(FLAGS)?;
@@ -128,6 +128,9 @@ fn disks_that_an_operator_trusts_do_lose_the_load() -> Result<()> {
     harness.cluster.down()?;
     for worker in ["worker-0", "worker-1"] {
         fs::remove_dir_all(harness.cluster.node(worker)?.data_dir.join("catalog"))?;
+    }
+    for node in harness.cluster.nodes()?.iter().filter(|node| node.role != "catalog") {
+        let _ = fs::remove_file(node.data_dir.join("catalog-marks"));
     }
     let mut manifest = manifest(&harness)?;
     manifest["nodes"][0]["flags"] = json!(["--trust-disk"]);

@@ -121,7 +121,12 @@ impl Etcd {
             statuses.push(client.maintenance_client());
             members.push(client.kv_client().max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
         }
-        Ok(Self { favourites: Mutex::new((0..members.len()).collect()), members, statuses, offered: Mutex::default() })
+        Ok(Self {
+            favourites: Mutex::new((0..members.len()).collect()),
+            members,
+            statuses,
+            offered: Mutex::default(),
+        })
     }
 
     /// Sends the transaction to one member after another, without giving up on any, until one answers.
@@ -370,9 +375,11 @@ impl Log for Etcd {
     }
 
     async fn has_no_leader(&self, within: Duration) -> bool {
-        let answers: FuturesUnordered<_> = (self.statuses.iter().cloned())
-            .map(async |mut member| matches!(timeout(within, member.status()).await, Ok(Ok(its)) if its.leader() == 0))
-            .collect();
+        let has_none = async |member: &MaintenanceClient| {
+            let mut member = member.clone();
+            matches!(timeout(within, member.status()).await, Ok(Ok(its)) if its.leader() == 0)
+        };
+        let answers: FuturesUnordered<_> = self.statuses.iter().map(has_none).collect();
         let most = self.members.len() / 2 + 1;
         answers.filter(|&has_none| std::future::ready(has_none)).take(most).count().await == most
     }

@@ -1,0 +1,13 @@
+# A resume token read a table that had been renamed, closed and dropped
+
+**How it showed.** After those three statements, a reader resumed an earlier query and got the table's rows.
+
+**Cause.** A table [is checked under its latest name](bug-resume-reads-dropped-view.md), and a dropped one has none.
+
+**Fix.** It may have had any name that has not had one table all along. If one of those is closed to the reader, the resume is refused.
+
+**Test.** `test_a_resume_token_does_not_read_what_has_been_taken_back` in tests/defects/test_sharing.py.
+
+**Cost.** A reader to whom some view or unused name is closed cannot resume a query of any table that has been dropped since.
+
+**Who tried to break it.** Nobody yet.
