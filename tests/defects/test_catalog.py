@@ -496,17 +496,22 @@ def test_D14_any_node_that_was_told_of_a_load_keeps_a_rolled_back_witness_from_v
     cluster = up("--workers 4 --copies 2 --coordinators 2 --layout fixed")
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
-    workers = sorted([*WORKERS, "worker-3"], key=lambda name: newest(mirror(cluster, name)))
-    others, (rolled_back, lost) = workers[:2], workers[2:]
-    spared = {"the_coordinator": "coordinator-0", "another_coordinator": "coordinator-1"}.get(remembers)
-    put_back = photograph(cluster, {"coordinator-0", "coordinator-1", rolled_back} - {spared})
+    workers = [*WORKERS, "worker-3"]
+    put_back = photograph(cluster, cluster.nodes)
     cluster.manage("up")
     cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), env={"BALLPARK_URL": cluster.urls[0]})
     cluster.manage("down")
+    # Which workers are witnesses depends on the order in which they started.
+    *others, rolled_back, lost = sorted(workers, key=lambda name: newest(mirror(cluster, name)))
+    spared = {"the_coordinator": ["coordinator-0"], "another_coordinator": ["coordinator-1"], "other_workers": others}
+    for name in cluster.nodes:
+        now, old = data_dir(cluster, name), cluster.folder / f"old-{name}"
+        # No segment is lost, so that the answer can be had in the end.
+        kept = ["segments", *["catalog-marks"] * (name in [lost, *spared[remembers]]), *["catalog"] * (name == lost)]
+        for file in (file for file in kept if (now / file).exists()):
+            shutil.rmtree(old / file, ignore_errors=True)
+            (now / file).replace(old / file)
     put_back()
-    # They keep their segments, which may be the load's only copies.
-    for name in others if spared else ():
-        (data_dir(cluster, name) / "catalog-marks").unlink(missing_ok=True)
     for name in ["coordinator-1"] * (remembers == "another_coordinator") + ["coordinator-0", rolled_back, *others]:
         cluster.start(name)
     eventually(lambda: listens(cluster))
