@@ -16,4 +16,4 @@ likeliest is the memory that each stream's aggregate is now granted (H23).
 and so were two of them at once. No node passed 845 MiB.
 **One query failed, alone, with `out_of_memory`:** `ROW_NUMBER() OVER (ORDER BY rpad(name, 1000, 'x'))` over 400,000 rows. `255d56e` answers it, and `7bdef31` does even
 at a width of 3,000. A build from just before this fix fails too, so this fix is not the cause. The likeliest is `dff3f26`, which computes sort keys ahead, but that is not proved.
-It is answered at a width of 600, or if a subquery computes the key.
+It is answered at a width of 600, or if a subquery computes the key. [The cause has since been found](bug-a-window-kept-every-text.md).

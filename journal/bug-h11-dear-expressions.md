@@ -12,4 +12,4 @@ Any formula begins with 1,024 rows, and takes more only while its steps are quic
 
 **Cost.** A pass over the lengths of those functions' arguments. A large pattern is compiled once for each step.
 
-**Who tried to break it.** A second engineer, who did not write it, cancelled dear functions in a key, a HAVING, a FILTER and a join's side, and compared 20 text expressions with DuckDB. Those held. One regular expression over one huge text does not stop, and has a marked test.
+**Who tried to break it.** A second engineer, who did not write it, cancelled dear functions in a key, a HAVING, a FILTER and a join's side, and compared 20 text expressions with DuckDB. Those held. One regular expression over one huge text [did not stop](bug-h11-one-huge-text.md).

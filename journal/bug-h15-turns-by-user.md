@@ -11,4 +11,4 @@ many as another (`exact/node/turns.rs`). Coordinators and workers use the same r
 
 **Cost.** Up to four times as many attempts may run on a node, when that many users have long ones. `Host` carries the user and the query's age.
 
-**Who tried to break it.** A second engineer, who did not write it, ran 36 window queries of six users through two coordinators, with a kill, a pause and disconnects, and all that stayed were right. 18 users with a long query each still hold up the next, which has a marked test.
+**Who tried to break it.** A second engineer, who did not write it, ran 36 window queries of six users through two coordinators, with a kill, a pause and disconnects, and all that stayed were right. 18 users with a long query each [held up the next](bug-h15-many-users-with-a-long-query-each.md).

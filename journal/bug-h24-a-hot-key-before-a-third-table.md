@@ -11,4 +11,4 @@ table that drops them in a way which no statistic shows still comes last. That q
 
 **Cost.** Some joins of three tables have another order.
 
-**Who tried to break it.** A second engineer, who did not write it, tried a third table whose statistics show nothing. That had no end in 20 s, and has a marked test in `test_runaways.py`.
+**Who tried to break it.** A second engineer, who did not write it, tried a third table whose statistics show nothing. That [had no end in 20 s](bug-h24-a-hot-key-dropped-unforeseen.md).

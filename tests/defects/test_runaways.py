@@ -2,15 +2,17 @@
 
 import contextlib
 import io
+import json
 import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow.parquet as pq
 import pytest
-from harness import eventually
+from harness import assert_same, eventually
 from test_liveness import ENDLESS, ROWS, SLOW_BOUNDS, Query, busy_nodes, cut, postgres, restart, start  # noqa: F401
 
 pytestmark = pytest.mark.apart
@@ -126,6 +128,24 @@ def test_a_greedy_query_is_refused_beside_two_long_ones(start):
     assert [query.outcome(0) for query in long] == ["running"] * 2
 
 
+def test_P06_a_read_for_another_node_waits_for_the_memory_that_an_older_query_holds(start):
+    """The coordinator runs the small query by itself. Each worker that could read its row holds a third of its memory for a window."""
+    cluster = start("--workers 2 --layout fixed --worker-flag=--memory=1024 --worker-flag=--threads=2")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.load("pages", "SELECT 1 AS id, repeat(md5('a'), 1100000) AS a, a AS b, a AS c")
+    sql = "SELECT RANK() OVER (ORDER BY id) FROM pages WHERE length(a) + length(b) + length(c) > id"
+    for worker in ["worker-0", "worker-1"]:
+        restart(cluster, worker)
+    cluster.check(sql)
+    rows = "SELECT w, COUNT(*) OVER (PARTITION BY h) AS n FROM (SELECT h, repeat(s, 4) AS w FROM t)"
+    older = Query(cluster, f"SELECT MAX(levenshtein(repeat(w, 9), repeat(reverse(w), 9)) + n) FROM ({rows})", cluster.issue("reader"))
+    assert older.outcome(8) == "running"
+    modest = Query(cluster, sql)
+    modest.outcome(8)
+    older.disconnect()
+    assert modest.outcome(60) == "exact"
+
+
 def test_estimates_go_on_without_a_worker_that_is_short_of_memory(start):
     cluster = start("--workers 3 --layout fixed")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
@@ -165,26 +185,51 @@ def test_one_users_long_tasks_keep_nobody_from_exact(start):
     assert Query(cluster, "SELECT SUM(x) FROM t").outcome(40) == "exact"
 
 
-@pytest.mark.xfail
-def test_a_hot_key_is_not_listed_before_a_third_table_drops_it_unforeseen(start):
-    """As H24, but no statistic shows that the third table drops the hot key's 2 x 10^10 pairs, so it is joined last."""
+@pytest.mark.parametrize(("rows", "every", "key"), [(1_000_000, 10, "k"), (4_000_000, 40, "k"), (1_000_000, 4, "id")])
+def test_a_hot_key_is_not_listed_before_a_third_table_drops_it_unforeseen(start, rows, every, key):
+    """As H24, but no statistic shows that the third table drops the hot key's 2 x 10^10 pairs."""
     cluster = start("--workers 2 --layout fixed")
-    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key k")
+    cluster.load("a", f"SELECT i AS id, if(i % {every} = 0, 0, i) AS k FROM range({rows}) r(i)", f"--shard-key {key}")
     cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
     cluster.load("c", "SELECT i % 200000 * 2 + 1 AS b, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
     sql = "SELECT SUM(sqrt(a.id + b.id)) FROM a JOIN b ON a.k = b.k JOIN c ON c.b = b.id"
     assert Query(cluster, sql).outcome(20) == "exact"
+    assert Query(cluster, sql, without=["estimates"]).outcome(20) == "exact"
+    kept = "WITH kept AS MATERIALIZED (SELECT b.* FROM b JOIN c ON c.b = b.id) SELECT SUM(sqrt(a.id + kept.id)) FROM a JOIN kept USING (k)"
+    for without in [[], ["estimates"]]:
+        assert_same(cluster.sql(sql, without=without), cluster.duckdb.execute(kept).fetchall())
 
 
-@pytest.mark.xfail
-def test_a_cancel_stops_one_regular_expression_over_one_huge_text(start):
-    """A match is not taken in steps, so its thread works on until the text ends."""
+@pytest.mark.parametrize(
+    "value",
+    [
+        "length(regexp_replace(page, '.*[^0-9a-f]|[0-9a-f]', '', 'g'))",
+        "SUM(regexp_count(page, '.*[^0-9a-f]|[0-9a-f]'))",
+        "regexp_matches(noise, '[0-7].{3000}[g-z]')",
+        "noise ILIKE '%1' || repeat('_', 3000) || 'z%'",
+    ],
+    ids=["replace", "count", "one_search", "like"],
+)
+def test_a_cancel_stops_one_regular_expression_over_one_huge_text(start, value):
     cluster = start("--workers 1")
-    cluster.load("pages", "SELECT repeat(md5('a'), 100000) AS page")
-    query = Query(cluster, r"SELECT length(regexp_replace(page, '.*[^0-9a-f]|[0-9a-f]', '', 'g')) FROM pages")
+    cluster.load("pages", "SELECT repeat(md5('a'), 100000) AS page, string_agg(md5(i::TEXT), '') AS noise FROM range(400000) r(i)")
+    query = Query(cluster, f"SELECT {value} FROM pages")
     assert query.outcome(2) == "running"
     query.disconnect()
     assert not busy_nodes(cluster)
+
+
+def test_regular_expressions_over_huge_texts_give_the_same_answers(start):
+    cluster = start("--workers 1")
+    page = "'Éa' || repeat(md5(i::TEXT), 300 + i * i * 12000) || chr(10) || ' <b>é' || i || '</b> 50%'"
+    cluster.load("pages", f"SELECT i, CASE WHEN i < 4 THEN {page} END AS page FROM range(5) r(i)")
+    values = [r"regexp_replace(page, '(?s)^.*<b>(.)(\d)</b>.*$', '\2$1\1')", "regexp_replace(page, '[0-9a-f]+', '-', 'g')"]
+    values += ["regexp_replace(page, '[0-9A-F]{2,}|<B>', '', 'gi')", "regexp_replace(page, NULL, '')", "regexp_matches(page, '[a-f]{30}|é[12]')"]
+    values += ["regexp_matches(page, '^éA.{40}', 'i')", "regexp_matches(page, '(x.{2,9}){3,20}|é' || i % 2)"]
+    values += ["page LIKE 'Éa' || repeat('_', 70) || '%é_</b>%'", "page NOT ILIKE 'éA' || repeat('_', 70) || '%É2<%'"]
+    for value in values:
+        cluster.check(f"SELECT i, {value} FROM pages")
+    assert cluster.sql("SELECT regexp_count(page, 'é|<'), regexp_instr(page, 'é', 1, 1, 'i') FROM pages WHERE i = 3") == [[3, 1]]
 
 
 def test_an_idle_cursor_does_not_keep_a_coordinator_from_stopping(start):
@@ -197,9 +242,7 @@ def test_an_idle_cursor_does_not_keep_a_coordinator_from_stopping(start):
         eventually(lambda: not cluster.alive("coordinator-0"), 20)
 
 
-@pytest.mark.xfail
 def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
-    """Only a few times the usual number of exact-only queries ever run, and none is set aside once it has begun."""
     cluster = start("--workers 1 --layout fixed")
     cluster.load("t", ROWS.format(1_000_000))
     cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
@@ -209,12 +252,50 @@ def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
     assert Query(cluster, "SELECT MAX(n) FROM (SELECT RANK() OVER (ORDER BY id) AS n FROM t)").outcome(15) == "exact"
 
 
-@pytest.mark.xfail(strict=False)
 def test_a_window_ordered_by_a_long_text_spills(start):
     cluster = start("--workers 2 --worker-flag=--memory=1024 --coordinator-flag=--memory=1024")
     cluster.load("t", "SELECT i AS id, i % 5 AS k, 'a name and a half ' || i AS name FROM range(400000) r(i)", "--shard-key id")
     sql = "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY rpad(name, 3000, 'x')) AS n FROM t) s"
     assert cluster.sql(sql) == [[400_000]]
+
+
+def test_a_window_over_long_stored_texts_keeps_only_its_frame(start):
+    cluster = start("--workers 2 --worker-flag=--memory=1024 --coordinator-flag=--memory=768")
+    rows = "SELECT i AS id, 'a name and a half ' || i % 1000 AS name, rpad(md5(i::TEXT), 2000, 'x') AS page FROM range(300000) r(i)"
+    cluster.load("t", rows, "--shard-key id")
+    over = "OVER (ORDER BY page ROWS 2 PRECEDING)"
+    windows = f"RANK() OVER (ORDER BY page) AS n, LAG(name) OVER (ORDER BY page) AS a, COUNT(*) FILTER (WHERE name LIKE '%7') {over} AS b"
+    cluster.check(f"SELECT SUM(n * id), COUNT(*) FILTER (WHERE a < name), SUM(b) FROM (SELECT id, name, {windows} FROM t) s")
+
+
+def test_storing_a_statements_rows_ends_at_its_timeout_and_changes_nothing(start):
+    """The rows are at hand at once, and cannot be stored while the worker is paused."""
+    cluster = start("--workers 1")
+    cluster.load("z", "SELECT 1::BIGINT AS n")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '1s'")
+    for statement in ["INSERT INTO z SELECT 2", "CREATE TABLE y AS SELECT 2 AS n"]:
+        cluster.pause("worker-0")
+        outcome = Query(cluster, statement).outcome(2.5)
+        cluster.resume("worker-0")
+        assert outcome == "timeout"
+    time.sleep(2)
+    cluster.sql("ALTER USER ALL SET statement_timeout = off")
+    cluster.check("SELECT * FROM z")
+    assert Query(cluster, "SELECT * FROM y").outcome(5) == "unknown_table"
+
+
+def test_the_part_around_a_subquerys_bounds_is_listed_and_can_be_cancelled_by_its_id(start):
+    cluster = start("--workers 1")
+    cluster.load("t", ROWS.format(1_000_000))
+    with ThreadPoolExecutor(1) as pool, postgres(cluster) as session:
+        asked = pool.submit(session.execute, SLOW_BOUNDS)
+        try:
+            listed = eventually(lambda: [it for it in json.load(cluster.http("GET", "/v1/status"))["queries"] if "m_low" in it["sql"]], 20)
+            cluster.http("DELETE", f"/v1/query/{listed[0]['query_id']}")
+            assert isinstance(asked.exception(2), psycopg.errors.QueryCanceled)
+        finally:
+            session.cancel()
+    assert not busy_nodes(cluster)
 
 
 def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start):

@@ -28,6 +28,30 @@ impl Summary for LongestText {
     }
 }
 
+/// How many rows surely have the value of an earlier row of their segment. No hot key has many more.
+#[derive(Clone, Default)]
+pub struct Repeats(pub f64);
+
+impl Repeats {
+    /// Two sides of a join can make so many pairs of one key that a thread takes many seconds to list them.
+    pub const TOO_MANY_PAIRS: f64 = 1e9;
+    /// A count of distinct values is an estimate, and may be too low by this factor.
+    const MARGIN: f64 = 1.05;
+}
+
+impl Summary for Repeats {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        let stats = segment.columns.of(column);
+        Self(
+            (segment.rows.saturating_sub(stats.nulls) as f64 - Self::MARGIN * stats.distinct as f64).max(0.0),
+        )
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
 /// In the order of their table.
 #[derive(Clone, Debug, Default)]
 pub struct Selection(pub(crate) Vec<Selected>);

@@ -73,6 +73,10 @@ impl Holder for WorkerNode {
         self.distrust(&[id]).await;
     }
 
+    fn forget_indexes(&self) {
+        self.tasks.forget_indexes();
+    }
+
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes> {
         self.tasks.pool.run(Priority::Background, job).await
     }

@@ -77,17 +77,30 @@ impl Attempt<'_> {
             let unheard = peers.run(member, &host).await?;
             Ok(Outcome::Estranged([member.clone(), unheard]))
         };
+        let members = Members {
+            attempt: host.attempt,
+            peers: (*peers).clone(),
+            addresses: self.members.into(),
+            fractions: self.query.fractions.clone(),
+            soundness: sandbox.soundness(),
+        };
+        let answer = async {
+            match self.answer(&members, &sandbox).await {
+                Ok(rows) => Ok(Outcome::Answer(rows)),
+                Err(error) => Err(members.explain(error).await),
+            }
+        };
         let mut hosted: FuturesUnordered<_> = self.members.iter().map(host_on).collect();
         tokio::select! {
             biased;
             Some(ended) = hosted.next() => ended,
-            answer = self.answer(host.attempt, &sandbox) => answer.map(Outcome::Answer),
+            answer = answer => answer,
         }
     }
 
-    async fn answer(&self, attempt: Uuid, sandbox: &Sandbox) -> Result<RecordBatch> {
+    async fn answer(&self, members: &Members, sandbox: &Sandbox) -> Result<RecordBatch> {
         let Shared { peers, plan, network, ref fractions, ref results, .. } = *self.query;
-        let reader = Reader::new(peers, None);
+        let (attempt, reader) = (members.attempt, Reader::new(peers, None));
         let setting = Setting::new(
             plan.row_bytes,
             self.manner,
@@ -96,13 +109,6 @@ impl Attempt<'_> {
             self.query.sink.clone(),
             sandbox,
         )?;
-        let members = Members {
-            attempt,
-            peers: peers.clone(),
-            addresses: self.members.into(),
-            fractions: fractions.clone(),
-            soundness: sandbox.soundness(),
-        };
         let began = Instant::now();
         while !members.are_open().await? {
             sleep((began.elapsed() / 8).clamp(OPENING_POLL.start, OPENING_POLL.end)).await;

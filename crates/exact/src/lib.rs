@@ -102,6 +102,9 @@ pub trait Holder: Send + Sync + 'static {
     /// Checks every byte of its copy.
     async fn check_segment(self: Arc<Self>, id: SegmentId);
 
+    /// Frees what it keeps only to make later queries quicker.
+    fn forget_indexes(&self);
+
     /// Runs a job on a thread that gives way to queries with estimates.
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes>;
 }

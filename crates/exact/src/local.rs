@@ -40,7 +40,7 @@ impl Lane {
         loop {
             let sandbox = Sandbox::open(self.allowance.clone(), asker, crowding.is_felt()).await?;
             let ended = AbortOnDropHandle::new(sandbox.handle.spawn(work())).await;
-            match sandbox.soundness().check() {
+            match sandbox.soundness().verdict().await {
                 Ok(()) => return ended.map_err(Error::bug)?,
                 Err(error) => crowding.bear(error)?,
             }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use ballpark_catalog::Snapshot;
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::attempt::{Attempt, Outcome, Shared};
 use crate::node::{
-    Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED,
+    Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED, NODE_IS_FULL,
     TOO_LARGE_TO_SPILL, Turns, too_large_to_spill,
 };
 use crate::optimize::Network;
@@ -34,13 +34,18 @@ const MEMBERS_FOR_SMALL_ROWS: u64 = 4;
 /// After this many attempts have lost a member, the coordinator also runs the plan by itself.
 const LOSSES_BEFORE_ALONE: u32 = 2;
 
+/// After each so many attempts that failed though their members answer, the next has half of them.
+const SETBACKS_BEFORE_FEWER: u32 = 3;
+
 /// The code of the error for rows that are too wide for a node, among other things.
 const TOO_LARGE: &str = "too_large";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// A query that has been the likely cause of a shortage so many times is taken for the cause.
+/// A query is taken for the cause of a shortage once that was likely so many times more often than not.
 const LIKELY_ENOUGH: u32 = 3;
+/// Or once it has found no room for so long on nodes that had no other attempt to wait for.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(300);
 /// Long enough for a node that does not answer a ping to be known as silent.
 const ROLL_CALL: Duration = Duration::from_secs(1);
 
@@ -180,7 +185,8 @@ impl Query<'_> {
                         tactics.estranged.extend(pair);
                     }
                     Err(error) => {
-                        tracing::info!(%error, members = members.len(), "an exact attempt failed");
+                        let (code, of) = (&error.code, members.len());
+                        tracing::info!(%error, code, members = of, "an exact attempt failed");
                         if error.is_transient() {
                             let unknown = pieces.holders().into_iter().filter(|it| !peers.is_silent(it));
                             let pings = unknown.map(|holder| peers.ping(holder));
@@ -210,7 +216,7 @@ impl Query<'_> {
 
     /// The memory of each member, if the error may be for want of it.
     async fn capacities(&self, members: &[String], error: &Error) -> Vec<(String, usize)> {
-        let is_short = [OUT_OF_MEMORY, LIKELY_GREEDY, TOO_LARGE].contains(&error.code.as_str());
+        let is_short = [OUT_OF_MEMORY, LIKELY_GREEDY, NODE_IS_FULL, TOO_LARGE].contains(&error.code.as_str());
         let ask = async |member: &String| {
             Some((member.clone(), self.shared.peers.call(member, &Capacity).await.ok()?))
         };
@@ -224,6 +230,7 @@ impl Query<'_> {
 pub(crate) struct Crowding {
     made_way: u32,
     likely_greedy: u32,
+    full_since: Option<Instant>,
 }
 
 impl Crowding {
@@ -240,8 +247,16 @@ impl Crowding {
 
     /// Passes an error on, unless waiting for other queries may mend it.
     pub fn bear(&mut self, error: Error) -> Result<()> {
+        let full_since = self.full_since.take().unwrap_or_else(Instant::now);
         match error.code.as_str() {
-            CROWDED_OUT => self.made_way += 1,
+            NODE_IS_FULL if full_since.elapsed() > LONGEST_WAIT_FOR_ROOM => {
+                return Err(ballpark_memory::shortage());
+            }
+            CROWDED_OUT | NODE_IS_FULL => {
+                (self.made_way, self.likely_greedy) =
+                    (self.made_way + 1, self.likely_greedy.saturating_sub(1));
+                self.full_since = (error.code == NODE_IS_FULL).then_some(full_since);
+            }
             LIKELY_GREEDY if self.likely_greedy + 1 < LIKELY_ENOUGH => {
                 (self.made_way, self.likely_greedy) = (self.made_way.max(2), self.likely_greedy + 1);
             }
@@ -259,6 +274,8 @@ impl Crowding {
 struct Tactics {
     /// At most. With none, the coordinator runs the whole plan on rows that it asks of their holders.
     members: usize,
+    /// How many it began with, until it has once gone back to that.
+    members_at_first: Option<usize>,
     /// Workers that could not reach another member, or be reached by one, and those with too little memory.
     estranged: HashSet<String>,
     manner: Manner,
@@ -270,6 +287,7 @@ impl Tactics {
     fn new(members: usize) -> Self {
         Self {
             members,
+            members_at_first: Some(members),
             estranged: HashSet::new(),
             manner: Manner::Quick,
             setbacks: 0,
@@ -289,12 +307,20 @@ impl Tactics {
             // Members may be unable to reach the holders of their rows.
             Kind::Transient => {
                 self.setbacks += 1;
-                if self.setbacks.is_multiple_of(3) {
+                if self.setbacks.is_multiple_of(SETBACKS_BEFORE_FEWER) {
                     self.members = members / 2;
                 }
             }
             Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
                 self.manner = Manner::Frugal;
+            }
+            // What made it do with fewer members may have passed.
+            Kind::User
+                if error.code == OUT_OF_MEMORY
+                    && self.setbacks >= SETBACKS_BEFORE_FEWER
+                    && let Some(members) = self.members_at_first.take() =>
+            {
+                self.members = members;
             }
             Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.
@@ -338,6 +364,26 @@ mod tests {
             tactics.learn(Error::transient("unreachable", ""), tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 0);
+    }
+
+    #[test]
+    fn blame_does_not_add_up_while_others_hold_the_memory() {
+        let mut crowding = Crowding::default();
+        for code in [LIKELY_GREEDY, CROWDED_OUT, LIKELY_GREEDY, NODE_IS_FULL].repeat(100) {
+            crowding.bear(Error::transient(code, "")).unwrap();
+        }
+        assert!((0..LIKELY_ENOUGH).any(|_| crowding.bear(Error::transient(LIKELY_GREEDY, "")).is_err()));
+    }
+
+    #[test]
+    fn a_query_does_not_fail_for_want_of_the_members_that_it_gave_up() {
+        let mut tactics = tactics();
+        let errors = [vec![Error::transient("unreachable", ""); 9], vec![ballpark_memory::shortage(); 2]];
+        for error in errors.concat() {
+            tactics.learn(error, tactics.members, &[]).unwrap();
+        }
+        assert_eq!(tactics.members, 16);
+        assert!(tactics.learn(ballpark_memory::shortage(), 16, &[]).is_err());
     }
 
     #[test]

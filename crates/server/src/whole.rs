@@ -98,7 +98,10 @@ impl Gateway {
         let last = self.last_update(&subquery, precision, caller, earshot.clone()).await?;
         let rows = table(&last, &last.estimated, true)?;
         let run = || wrapper::run(plan.clone(), rows.clone());
-        let rows = self.coordinator.compute(caller, began.elapsed(), || earshot.has_client(), run).await?;
+        let rows = self
+            .coordinator
+            .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
+            .await?;
         let rows = cast_to(columns(&plan.schema, &[], false), rows.columns(), rows.num_rows())?;
         Ok(Whole { rows, notice: notice(&last, precision), changed: None })
     }

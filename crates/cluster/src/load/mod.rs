@@ -118,7 +118,17 @@ pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>)
 impl Coordinator {
     /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced on enough
     /// hosts and every later query will see them. A repeated load is only read, to see that it has the same rows.
-    pub async fn load(&self, mut request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
+    pub async fn load(&self, request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
+        self.load_telling(request, rows, || {}).await
+    }
+
+    /// Until it has called `before_commit`, dropping this changes nothing.
+    pub(crate) async fn load_telling(
+        &self,
+        mut request: LoadRequest,
+        rows: Rows<'_>,
+        before_commit: impl FnOnce(),
+    ) -> Result<Loaded> {
         let overloaded =
             |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
         let _admitted = self.loads.admitted.try_acquire().map_err(overloaded)?;
@@ -161,6 +171,7 @@ impl Coordinator {
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
+            before_commit();
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
             self.witness_load(loaded.snapshot).await.map(|()| loaded)

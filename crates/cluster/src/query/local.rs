@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use ballpark_catalog::Setting;
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 
+use super::Update;
 use super::run::{overdue, until};
 use crate::exact::Asker;
 use crate::fairness::Share;
@@ -12,10 +13,12 @@ use crate::pool::Priority;
 use crate::{Caller, Coordinator};
 
 impl Coordinator {
-    /// Runs the last part of a query that is already `age` old, as any exact-only query is run. Dropping this cancels it.
+    /// Runs the last part of `sql`, which is already `age` old and whose first part has `ended`, as any exact-only query
+    /// is run. Dropping this cancels it.
     pub async fn compute<T: Send + 'static, F>(
         &self,
         caller: &Caller,
+        (sql, ended): (&str, &Update),
         age: Duration,
         has_client: impl Fn() -> bool,
         work: impl Fn() -> F,
@@ -25,6 +28,8 @@ impl Coordinator {
     {
         let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
         let asker = asker(caller, age);
+        let admitted = self.queries.registry.admit(&caller.name, usize::MAX, None)?;
+        let cancellation = admitted.list_sequel(sql, ended);
         let while_in_reach = async {
             loop {
                 tokio::select! {
@@ -35,6 +40,7 @@ impl Coordinator {
         };
         tokio::select! {
             done = while_in_reach => done,
+            () = cancellation.cancelled() => Err(Error::user("cancelled", "the query was cancelled")),
             error = overdue(timeout.map(Duration::from_secs_f64), age) => Err(error),
         }
     }

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::online::USABLE;
 use super::publisher::Feed;
 use super::steer::{Helm, Steer};
-use super::{RunningQuery, Update};
+use super::{RunningQuery, State, Update};
 use crate::Caller;
 
 /// Ten times the analysts that Ballpark is built for. Beyond it, waiting would help nobody.
@@ -161,6 +161,22 @@ impl Admitted {
             helm,
         };
         self.registry.0.lock().taken.insert(self.place, Some(entry));
+    }
+
+    /// For what is still to be computed from the answer of a query that has ended. It goes by that query's id.
+    pub fn list_sequel(&self, sql: &str, ended: &Update) -> CancellationToken {
+        let entry = Entry {
+            query_id: ended.query_id.clone(),
+            owner: self.user.clone(),
+            sql: sql.into(),
+            began: Instant::now().checked_sub(ended.elapsed).unwrap_or_else(Instant::now),
+            latest: Arc::new(Mutex::new(Update { state: State::Running, ..ended.clone() })),
+            cancellation: CancellationToken::new(),
+            helm: Helm::default(),
+        };
+        let cancellation = entry.cancellation.clone();
+        self.registry.0.lock().taken.insert(self.place, Some(entry));
+        cancellation
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{Caller, Coordinator};
 pub(super) type SharedInterest = Arc<Mutex<Option<Interest>>>;
 
 /// The registry's hold on one query's focus.
+#[derive(Default)]
 pub(super) struct Helm {
     plan: Option<Arc<OnlinePlan>>,
     pub interest: SharedInterest,

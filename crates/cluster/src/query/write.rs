@@ -2,6 +2,7 @@
 //! it is never resumed. While its client is out of reach, the work that leads up to the change is put off.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -72,10 +73,11 @@ impl Run {
             Write::Append { table, rows, creates } => {
                 let overdue = overdue(timeout, self.urgent.age());
                 let rows = tokio::select! {
-                    rows = self.select(rows, has_client) => rows?,
+                    rows = self.select(rows, &has_client) => rows?,
                     error = overdue => return Err(error),
                 };
-                let loaded = self.append(table, rows, *creates).await.map_err(with_advice)?;
+                let loaded =
+                    self.store(table, rows, *creates, timeout, has_client).await.map_err(with_advice)?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
@@ -95,7 +97,41 @@ impl Run {
         }
     }
 
-    async fn append(&self, table: &Definition, rows: RecordBatch, creates: bool) -> Result<u64> {
+    /// The same holds until the commit begins. That is never cut short, so `timeout` always means that nothing changed.
+    async fn store(
+        &self,
+        table: &Definition,
+        rows: RecordBatch,
+        creates: bool,
+        timeout: Option<Duration>,
+        has_client: impl Fn() -> bool,
+    ) -> Result<u64> {
+        let commits = AtomicBool::new(false);
+        let while_in_reach = async {
+            loop {
+                tokio::select! {
+                    loaded = self.append(table, rows.clone(), creates, || commits.store(true, Relaxed)) => return loaded,
+                    () = until(|| !has_client() && !commits.load(Relaxed)) => tracing::info!("its client is out of reach"),
+                }
+                until(&has_client).await;
+            }
+        };
+        let mut storing = std::pin::pin!(while_in_reach);
+        tokio::select! {
+            loaded = &mut storing => loaded,
+            error = overdue(timeout, self.urgent.age()) => {
+                if commits.load(Relaxed) { storing.await } else { Err(error) }
+            }
+        }
+    }
+
+    async fn append(
+        &self,
+        table: &Definition,
+        rows: RecordBatch,
+        creates: bool,
+        before_commit: impl FnOnce(),
+    ) -> Result<u64> {
         let name_of = |column: Option<usize>| column.map(|column| table.schema.field(column).name().clone());
         let request = LoadRequest {
             table: table.name.clone(),
@@ -106,7 +142,8 @@ impl Run {
             schema: rows.schema(),
             ..LoadRequest::default()
         };
-        Ok(self.coordinator.load(request, Rows::Sent(stream::iter([Ok(rows)]).boxed())).await?.rows)
+        let rows = Rows::Sent(stream::iter([Ok(rows)]).boxed());
+        Ok(self.coordinator.load_telling(request, rows, before_commit).await?.rows)
     }
 }
 

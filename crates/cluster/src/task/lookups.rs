@@ -53,6 +53,11 @@ impl Indexes {
         turn
     }
 
+    pub fn clear(&self) {
+        self.kept.invalidate_all();
+        self.tidy();
+    }
+
     pub fn tidy(&self) {
         self.kept.run_pending_tasks();
     }

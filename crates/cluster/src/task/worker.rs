@@ -116,6 +116,13 @@ impl Tasks {
         }
     }
 
+    /// Those that a query is using are made again.
+    pub fn forget_indexes(&self) {
+        self.indexes.clear();
+        self.ranges.clear();
+        self.sizes.clear();
+    }
+
     /// The tables of which queries have lately needed every segment here.
     pub fn looked_up(&self) -> Vec<String> {
         self.looked_up.iter().map(|(table, ())| table.as_ref().clone()).collect()

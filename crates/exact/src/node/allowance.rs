@@ -13,6 +13,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use nix::sys::statvfs::statvfs;
 
 use super::budget::Budget;
+use crate::Holder;
 
 /// The code of the error for an attempt that has used up its share of a disk.
 pub const TOO_LARGE_TO_SPILL: &str = "too_large_to_spill";
@@ -37,6 +38,8 @@ pub struct Allowance {
     pub threads: usize,
     /// Whether its threads give way to those of online queries.
     pub gives_way: bool,
+    /// `None` on a coordinator.
+    pub holder: Option<Arc<dyn Holder>>,
     limits: ExactLimits,
     dir: PathBuf,
 }
@@ -45,7 +48,7 @@ impl Allowance {
     /// Clears away whatever a crash left spilled in the node's `dir`.
     pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
         std::fs::remove_dir_all(spill_dir(dir)).ok();
-        Self { threads, gives_way: true, limits, dir: dir.into() }
+        Self { threads, gives_way: true, holder: None, limits, dir: dir.into() }
     }
 
     /// The memory and the disk of one attempt.

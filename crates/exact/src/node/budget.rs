@@ -12,61 +12,65 @@ use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryPo
 const GRANTED_BYTES: usize = 8 << 20;
 /// An aggregate cannot spill while it merges what it has spilled, and then holds blocks of 2 MiB for each key of text.
 const GRANTED_TO_MERGE: usize = 32 << 20;
-/// A sort sets this much aside for its merge before it takes a row, and cannot do with less.
+/// A sort sets this much aside for its merge before it takes a row, and cannot do with less. To spill the rows that it has
+/// taken it must merge them, and holds a copy of their keys meanwhile. So it may have as much again as those can be.
 const GRANTED_TO_SORT: usize = 10 << 20;
 
 #[derive(Debug)]
-pub struct Budget(FairSpillPool);
+pub struct Budget {
+    pool: FairSpillPool,
+    bytes: usize,
+}
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        Self(FairSpillPool::new(bytes))
+        Self { pool: FairSpillPool::new(bytes), bytes }
     }
 }
 
 impl MemoryPool for Budget {
     fn name(&self) -> &str {
-        self.0.name()
+        self.pool.name()
     }
 
     fn register(&self, consumer: &MemoryConsumer) {
-        self.0.register(consumer);
+        self.pool.register(consumer);
     }
 
     fn unregister(&self, consumer: &MemoryConsumer) {
-        self.0.unregister(consumer);
+        self.pool.unregister(consumer);
     }
 
     fn grow(&self, reservation: &MemoryReservation, more: usize) {
-        self.0.grow(reservation, more);
+        self.pool.grow(reservation, more);
     }
 
     fn shrink(&self, reservation: &MemoryReservation, less: usize) {
-        self.0.shrink(reservation, less);
+        self.pool.shrink(reservation, less);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
         let name = reservation.consumer().name();
         let granted = match name {
             _ if name.contains("Aggregate") && !name.contains("Partial") => GRANTED_TO_MERGE,
-            _ if name.starts_with("ExternalSorterMerge") => GRANTED_TO_SORT,
+            _ if name.starts_with("ExternalSorterMerge") => GRANTED_TO_SORT + self.bytes,
             _ => GRANTED_BYTES,
         };
         if reservation.size() + more > granted {
-            return self.0.try_grow(reservation, more);
+            return self.pool.try_grow(reservation, more);
         }
         self.grow(reservation, more);
         Ok(())
     }
 
     fn reserved(&self) -> usize {
-        self.0.reserved()
+        self.pool.reserved()
     }
 }
 
 impl fmt::Display for Budget {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
+        self.pool.fmt(f)
     }
 }
 
@@ -85,5 +89,13 @@ mod tests {
         join.try_grow(64 << 20)?;
         let set_aside = ConfigOptions::default().execution.sort_spill_reservation_bytes;
         MemoryConsumer::new("ExternalSorterMerge[3]").register(&budget).try_grow(set_aside)
+    }
+
+    #[test]
+    fn a_sort_can_merge_the_rows_that_it_must_spill() -> Result<()> {
+        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(64 << 20));
+        let sort = MemoryConsumer::new("ExternalSorter[0]").with_can_spill(true).register(&budget);
+        sort.try_grow(64 << 20)?;
+        MemoryConsumer::new("ExternalSorterMerge[0]").register(&budget).try_grow(32 << 20)
     }
 }

@@ -1,18 +1,25 @@
-//! Which attempt ends when a node runs short of memory.
+//! Which attempt ends when a node runs short of memory, and whether that was its own doing.
 //!
-//! Nothing says whose the memory is. So the oldest query's attempt is spared, the others make way and are tried again
-//! later, and a query fails only for a shortage that it causes by itself. The oldest always gains ground, and so every
-//! query that fits alone comes to its end.
+//! Nothing says whose the memory is. So the oldest query's attempt is spared, and the others make way and are tried again
+//! later. The oldest always gains ground, and so every query that fits alone comes to its end. Those that opened last
+//! make way first, one at a time, and none opens meanwhile. The rest were running well enough before.
 //!
-//! Those that opened last make way first. The rest were running well enough before, and go on if that is enough.
+//! An attempt is blamed only afterwards, by what the node still holds once that attempt has left and no other has:
+//!
+//! | The node then holds | and has                     | Verdict           |
+//! |---------------------|-----------------------------|-------------------|
+//! | little              | nothing else at work        | `out_of_memory`   |
+//! | little              | other work                  | [`LIKELY_GREEDY`] |
+//! | much                | other attempts, or a load   | [`CROWDED_OUT`]   |
+//! | much                | queries with estimates      | [`NODE_IS_FULL`]  |
+//! | much                | been idle for a while       | [`LIKELY_GREEDY`] |
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use ballpark_memory::{Overseer, PassingWork};
+use ballpark_memory::{OUT_OF_MEMORY, Overseer, PassingWork, had_large_work_within};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -20,19 +27,32 @@ use super::sandbox::{Condition, WEIGH_EVERY};
 
 /// The code of the error for an attempt that made way for others.
 pub const CROWDED_OUT: &str = "crowded_out";
+/// The same, if the memory is held by work that need never end.
+pub const NODE_IS_FULL: &str = "node_is_full";
 /// The same, if it was most likely the cause of the shortage.
 pub const LIKELY_GREEDY: &str = "likely_greedy";
+/// For an attempt that was ended for a shortage, until it is known which of these holds.
+pub const NO_VERDICT_YET: &str = "no_verdict_yet";
+/// The gravest is last.
+pub const VERDICTS: [&str; 4] = [CROWDED_OUT, NODE_IS_FULL, LIKELY_GREEDY, OUT_OF_MEMORY];
 
-/// By then, work that was ended has given its memory back.
-pub(super) const FREEING: Duration = Duration::from_secs(1);
-/// An attempt that has been open for so long, and still holds little, is not likely to be the one that grows.
+/// How long the last attempt waits for other work to ease a shortage.
+const EASING: Duration = Duration::from_secs(1);
+/// How long one that has closed has to leave before the next makes way, and the same on a node that is nearly full.
+const TO_LEAVE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(100));
+/// An attempt that has been open or closed for so long is not about to come or go.
 const SETTLED: Duration = Duration::from_secs(2);
+/// A query with estimates may keep memory on a node for so long between two of its tasks.
+const BETWEEN_TASKS: Duration = Duration::from_secs(10);
+/// A node holds little if it is under this share of its memory, or these bytes, which even an idle one may hold.
+const LITTLE: (usize, usize) = (8, 64 << 20);
 
-/// How long those that have made way have to ease a shortage before more do, and the same on a node that is nearly full.
-const BETWEEN_WAVES: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(100));
-
-/// Memory is the process's, and so is this.
+/// Memory is the process's, and so are these.
 static ALL: Mutex<Vec<Weak<Condition>>> = Mutex::new(Vec::new());
+/// When an attempt last found the node short.
+static SHORT_AT: Mutex<Option<Instant>> = Mutex::new(None);
+/// Many threads see one shortage, and each would choose another attempt to make way.
+static CHOOSING: Mutex<()> = Mutex::new(());
 
 pub(super) fn join(condition: &Arc<Condition>) {
     let mut all = ALL.lock();
@@ -40,29 +60,110 @@ pub(super) fn join(condition: &Arc<Condition>) {
     all.push(Arc::downgrade(condition));
 }
 
-impl Condition {
-    /// The others that are open, and those that outgrew the node a moment ago.
-    fn neighbours(&self) -> Vec<Arc<Self>> {
-        let holds_memory =
-            |it: &Arc<Self>| it.is_open() || it.outgrown.get().is_some_and(|(_, at)| at.elapsed() < FREEING);
-        let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
-        all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && holds_memory(it)).collect()
-    }
+/// Whether attempts are being ended for want of memory just now.
+pub(super) fn is_making_room() -> bool {
+    SHORT_AT.lock().is_some_and(|at| at.elapsed() < TO_LEAVE.1)
+}
 
-    fn is_open(&self) -> bool {
-        !self.closed.load(Relaxed)
-    }
+pub(super) fn holds_little() -> bool {
+    ballpark_memory::give_back();
+    ballpark_memory::held().unwrap_or(0) < (ballpark_memory::total() / LITTLE.0).max(LITTLE.1)
+}
 
-    fn make_way(&self) {
-        let is_settled =
-            |it: &Arc<Self>| it.asker.query == self.asker.query || it.opened + SETTLED < self.opened;
-        let is_likely = self.found_node_empty && self.neighbours().iter().all(is_settled);
-        self.end_with(crowded(if is_likely { LIKELY_GREEDY } else { CROWDED_OUT }));
+/// The verdict on work for another node's attempt, which was refused memory and has freed what it had.
+pub fn verdict_on_read(error: Error) -> Error {
+    match error.code.as_str() {
+        OUT_OF_MEMORY => crowded(if holds_little() { LIKELY_GREEDY } else { NODE_IS_FULL }),
+        _ => error,
     }
 }
 
 fn crowded(code: &str) -> Error {
     Error::transient(code, "other queries hold the memory that this one needs")
+}
+
+/// What else a node had at work when an attempt was ended for a shortage.
+pub(super) struct Company {
+    at: Instant,
+    attempts: Vec<Arc<Condition>>,
+    has_load: bool,
+    has_large_work: bool,
+}
+
+impl Company {
+    /// Whether whatever has been freed since was freed by that one attempt.
+    fn has_stayed(&self) -> bool {
+        let has_stayed = |it: &Arc<Condition>| {
+            !it.has_left() && it.closed.get().is_none_or(|&closed| closed + SETTLED < self.at)
+        };
+        !self.has_load && self.attempts.iter().all(has_stayed)
+    }
+}
+
+impl Condition {
+    /// The others that may hold memory.
+    fn neighbours(&self) -> Vec<Arc<Self>> {
+        let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
+        all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && !it.has_left()).collect()
+    }
+
+    fn make_way(&self) {
+        let company = Company {
+            at: Instant::now(),
+            attempts: self.neighbours(),
+            has_load: PassingWork::is_under_way(),
+            has_large_work: had_large_work_within(EASING),
+        };
+        let is_in_doubt = company.has_stayed();
+        *self.company.lock() = is_in_doubt.then_some(company);
+        self.end_with(crowded(if is_in_doubt { NO_VERDICT_YET } else { CROWDED_OUT }));
+    }
+
+    /// Once it has left.
+    pub fn verdict(&self, company: &Company) -> Error {
+        let (holds_little, is_alone) = (holds_little(), company.attempts.is_empty());
+        if !company.has_stayed() {
+            return crowded(CROWDED_OUT);
+        }
+        let are_settled = company.attempts.iter().all(|it| it.opened + SETTLED < self.opened);
+        if !holds_little && are_settled {
+            // The next attempt is not to fail for what earlier queries left behind.
+            self.holder.as_ref().inspect(|holder| holder.forget_indexes());
+        }
+        match (holds_little, is_alone) {
+            (true, true) if !company.has_large_work => ballpark_memory::shortage(),
+            (true, true) => crowded(LIKELY_GREEDY),
+            (true, false) if self.found_node_empty && are_settled => crowded(LIKELY_GREEDY),
+            (_, false) => crowded(CROWDED_OUT),
+            (false, true) if had_large_work_within(BETWEEN_TASKS) => crowded(NODE_IS_FULL),
+            (false, true) => crowded(LIKELY_GREEDY),
+        }
+    }
+
+    /// Ends whichever attempts are due to. Returns whether this was the only one that was open.
+    fn ease_shortage(&self, alone_since: Instant) -> bool {
+        *SHORT_AT.lock() = Some(Instant::now());
+        let is_full = ballpark_memory::is_nearly_full();
+        let (_choosing, neighbours) = (CHOOSING.lock(), self.neighbours());
+        let all = || neighbours.iter().map(Arc::as_ref).chain([self]);
+        let last_closed = all().filter_map(|it| it.closed.get()).max();
+        let is_one_leaving = |time| last_closed.is_some_and(|at| at.elapsed() < time);
+        let open = all().filter(|it| it.is_open()).sorted_by_key(|it| (it.asker.since, it.opened));
+        let younger = open.skip(1).collect_vec();
+        match younger.iter().max_by_key(|it| it.opened) {
+            Some(_) if is_full => younger.iter().for_each(|it| it.make_way()),
+            Some(latest) if !is_one_leaving(TO_LEAVE.0) => latest.make_way(),
+            None if self.is_open() => {
+                let has_company = !neighbours.is_empty() || had_large_work_within(EASING);
+                let may_ease = has_company && alone_since.elapsed() < EASING;
+                if !may_ease || is_full && !is_one_leaving(TO_LEAVE.1) {
+                    self.make_way();
+                }
+            }
+            _ => {}
+        }
+        younger.is_empty()
+    }
 }
 
 impl Overseer for Condition {
@@ -72,27 +173,10 @@ impl Overseer for Condition {
 
     fn make_room(&self, look: &mut dyn FnMut() -> Result<()>) -> Result<()> {
         let mut alone_since = Instant::now();
-        while let Err(shortage) = look() {
+        while look().is_err() {
             self.carry_on()?;
-            let (neighbours, is_full) = (self.neighbours(), ballpark_memory::is_nearly_full());
-            let last_ended = neighbours.iter().filter_map(|it| Some(it.outgrown.get()?.1)).max();
-            let is_easing = |time| last_ended.is_some_and(|at| at.elapsed() < time);
-            let open = neighbours.iter().map(Arc::as_ref).filter(|it| it.is_open()).chain([self]);
-            let younger = open.sorted_by_key(|it| (it.asker.since, it.opened)).skip(1).collect_vec();
-            if let Some(latest) = younger.iter().map(|it| it.opened).max() {
-                let is_due =
-                    |it: &&Self| is_full || !is_easing(BETWEEN_WAVES.0) && latest < it.opened + SETTLED;
-                younger.into_iter().filter(is_due).for_each(Self::make_way);
+            if !self.ease_shortage(alone_since) {
                 alone_since = Instant::now();
-            } else if PassingWork::is_under_way() {
-                self.end_with(crowded(CROWDED_OUT));
-            } else {
-                let has_company = ballpark_memory::had_large_work_within(FREEING)
-                    || neighbours.iter().any(|it| it.asker.query != self.asker.query);
-                let may_ease = (has_company || !neighbours.is_empty()) && alone_since.elapsed() < FREEING;
-                if !may_ease || is_full && !is_easing(BETWEEN_WAVES.1) {
-                    self.end_with(if has_company { crowded(LIKELY_GREEDY) } else { shortage });
-                }
             }
             self.carry_on()?;
             thread::sleep(WEIGH_EVERY);

@@ -18,7 +18,7 @@ use url::{Position, Url};
 use uuid::Uuid;
 
 use super::allowance::{Allowance, ExactLimits};
-use super::sandbox::Sandbox;
+use super::sandbox::{Presence, Sandbox};
 use super::turns::{Asker, Turn, Turns};
 use crate::Holder;
 use crate::physical::{Checkpoint, Checkpoints, Manner, Setting};
@@ -101,7 +101,7 @@ struct Open {
     reader: Arc<Reader>,
     checkpoints: Arc<Checkpoints>,
     /// Until the sandbox closes.
-    worker: Option<Worker>,
+    worker: Option<(Worker, Presence)>,
 }
 
 impl Hosted {
@@ -146,7 +146,7 @@ impl Hosted {
     fn stage_host(&self, attempt: Uuid) -> Option<StageHost> {
         let attempts = self.attempts.lock();
         let open = attempts.get(&attempt)?;
-        Some(StageHost { worker: open.worker.clone()?, runtime: open.sandbox.handle.clone() })
+        Some(StageHost { worker: open.worker.as_ref()?.0.clone(), runtime: open.sandbox.handle.clone() })
     }
 }
 
@@ -169,7 +169,9 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
     let checkpoints = hosted.checkpoints_of(query);
     let asker = Asker { query, ..Asker::new(user, age) };
     let _turn = hosted.turn(asker).await?;
-    let sandbox = Sandbox::open(hosted.allowance.clone(), asker, was_crowded).await?;
+    let mut allowance = hosted.allowance.clone();
+    allowance.holder = Some(node.clone());
+    let sandbox = Sandbox::open(allowance, asker, was_crowded).await?;
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
     let channels = Noting { channels: peers.stage_channels(attempt), sources: sources.clone() };
@@ -177,8 +179,8 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
         .sending_from(node.address())?
         .into_worker(checkpoints.clone());
 
-    let soundness = sandbox.soundness();
-    hosted.attempts.lock().insert(attempt, Open { sandbox, reader, checkpoints, worker: Some(worker) });
+    let (soundness, worker) = (sandbox.soundness(), Some((worker, sandbox.presence())));
+    hosted.attempts.lock().insert(attempt, Open { sandbox, reader, checkpoints, worker });
     let _closing = Closing { hosted, attempt };
     // A stream across a cut link neither ends nor fails.
     loop {

@@ -9,7 +9,7 @@
 //! answer is believed until every sandbox has been found still open and free of panics.
 
 use std::cell::OnceCell;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,11 +22,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use super::allowance::{Allowance, Spill};
-use super::crowd::{self, FREEING};
+use super::crowd::{self, Company, NO_VERDICT_YET};
 use super::turns::Asker;
+use crate::Holder;
 
 /// A query can grow by a gigabyte a second.
 pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
+/// By then, the network's threads too have dropped what they had of an attempt whose own threads have ended.
+const FREEING: Duration = Duration::from_millis(100);
 
 thread_local! {
     static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
@@ -37,22 +40,38 @@ pub(super) struct Condition {
     pub opened: Instant,
     /// It is a query's second try for memory or a later one, and all else on the node held little when it opened.
     pub found_node_empty: bool,
-    pub closed: AtomicBool,
+    /// `None` on a coordinator.
+    pub holder: Option<Arc<dyn Holder>>,
+    pub closed: OnceLock<Instant>,
     closing: CancellationToken,
     panic: OnceLock<String>,
-    /// Why it was closed from within, and when.
-    pub outgrown: OnceLock<(Error, Instant)>,
+    /// Why it was closed from within.
+    outgrown: Mutex<Option<Error>>,
+    /// Until there is a verdict on the shortage that ended it.
+    pub company: Mutex<Option<Company>>,
+    /// How many threads and [`Presence`]s it has.
+    present: AtomicUsize,
+    has_left: AtomicBool,
     runtime: Mutex<Option<Runtime>>,
 }
 
 impl Condition {
+    pub fn is_open(&self) -> bool {
+        self.closed.get().is_none()
+    }
+
+    /// Whether it has closed, and freed what it held.
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(Relaxed)
+    }
+
     pub fn end_with(&self, error: Error) {
-        self.outgrown.get_or_init(|| (error, Instant::now()));
+        self.outgrown.lock().get_or_insert(error);
         self.close();
     }
 
     fn close(&self) {
-        self.closed.store(true, Relaxed);
+        self.closed.get_or_init(Instant::now);
         self.closing.cancel();
         if let Some(runtime) = self.runtime.lock().take() {
             runtime.shutdown_background();
@@ -63,7 +82,7 @@ impl Condition {
     /// spill's folder until a moment after the end, so that no network thread is left to remove that.
     fn close_once_outgrown(&self, spill: Spill) {
         let mut growth = Watch::default();
-        while !self.closed.load(Relaxed) {
+        while self.is_open() {
             if let Err(error) = self.make_room(&mut || growth.check(0)).and_then(|()| spill.check()) {
                 self.end_with(error);
             }
@@ -71,10 +90,24 @@ impl Condition {
         }
         thread::sleep(WEIGH_EVERY);
         drop(spill);
-        // The others count it as a neighbour for as long as this thread holds it.
-        if self.outgrown.get().is_some() {
-            thread::sleep(FREEING);
+        while self.present.load(Relaxed) > 0 {
+            thread::sleep(WEIGH_EVERY);
         }
+        thread::sleep(FREEING);
+        self.has_left.store(true, Relaxed);
+        let company = self.company.lock().take();
+        if let Some(verdict) = company.map(|company| self.verdict(&company)) {
+            *self.outgrown.lock() = Some(verdict);
+        }
+    }
+}
+
+/// To be dropped after something that holds an attempt's memory, and is not on its threads.
+pub struct Presence(Arc<Condition>);
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.0.present.fetch_sub(1, Relaxed);
     }
 }
 
@@ -92,9 +125,19 @@ impl Soundness {
     /// Whether the attempt may go on, and the streams that have ended in its sandbox can be believed to be whole.
     pub fn check(&self) -> Result<()> {
         let is_open = self.0.carry_on();
-        self.0.outgrown.get().map_or(Ok(()), |(error, _)| Err(error.clone()))?;
+        self.0.outgrown.lock().clone().map_or(Ok(()), Err)?;
         self.0.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))?;
         is_open
+    }
+
+    /// The same, once it is known whose doing a shortage was.
+    pub async fn verdict(&self) -> Result<()> {
+        loop {
+            match self.check() {
+                Err(error) if error.code == NO_VERDICT_YET => tokio::time::sleep(WEIGH_EVERY).await,
+                checked => return checked,
+            }
+        }
     }
 
     pub async fn closed(&self) {
@@ -105,6 +148,9 @@ impl Soundness {
 impl Sandbox {
     /// It makes a folder, which on a disk that is busy syncing can take seconds.
     pub async fn open(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
+        while crowd::is_making_room() {
+            tokio::time::sleep(WEIGH_EVERY).await;
+        }
         let open = move || Self::open_here(allowance, asker, was_crowded);
         tokio::task::spawn_blocking(open).await.map_err(Error::bug)?
     }
@@ -112,33 +158,35 @@ impl Sandbox {
     fn open_here(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
         record_panics();
         let (environment, spill) = allowance.grant()?;
-        let is_node_empty = || {
-            ballpark_memory::give_back();
-            ballpark_memory::held().is_some_and(|held| held < ballpark_memory::total() / 8)
-        };
         let condition = Arc::new(Condition {
             asker,
             opened: Instant::now(),
-            found_node_empty: was_crowded && is_node_empty(),
-            closed: false.into(),
+            found_node_empty: was_crowded && crowd::holds_little(),
+            holder: allowance.holder,
+            closed: OnceLock::new(),
             closing: CancellationToken::new(),
             panic: OnceLock::new(),
-            outgrown: OnceLock::new(),
+            outgrown: Mutex::default(),
+            company: Mutex::default(),
+            present: 0.into(),
+            has_left: false.into(),
             runtime: Mutex::default(),
         });
-        let shared = condition.clone();
+        let (shared, leaving) = (condition.clone(), condition.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
             .thread_name("exact")
             .thread_stack_size(ballpark_plan::STACK_BYTES)
             .enable_time()
             .on_thread_start(move || {
+                shared.present.fetch_add(1, Relaxed);
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());
                 ballpark_memory::oversee_thread(shared.clone());
                 if allowance.gives_way {
                     give_way();
                 }
             })
+            .on_thread_stop(move || _ = leaving.present.fetch_sub(1, Relaxed))
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
@@ -152,10 +200,14 @@ impl Sandbox {
         Soundness(self.condition.clone())
     }
 
+    pub fn presence(&self) -> Presence {
+        self.condition.present.fetch_add(1, Relaxed);
+        Presence(self.condition.clone())
+    }
+
     /// Whether this thread belongs to a sandbox that has been closed.
     pub fn is_closed_here() -> bool {
-        let is_closed =
-            |here: &OnceCell<Arc<Condition>>| here.get().is_some_and(|it| it.closed.load(Relaxed));
+        let is_closed = |here: &OnceCell<Arc<Condition>>| here.get().is_some_and(|it| !it.is_open());
         CONDITION.try_with(is_closed).unwrap_or(false)
     }
 }

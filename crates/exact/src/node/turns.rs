@@ -2,7 +2,8 @@
 //!
 //! A few run at once. The next is that of the user who has the fewest running, and then the oldest. But a query may
 //! run for hours, and cannot be set aside without losing its work. So turns that have lasted a while stop standing in
-//! the way of users who have far fewer, up to a few times the usual number.
+//! the way of users who have far fewer, up to a few times the usual number. A user who has none is let in
+//! far beyond that.
 //!
 //! ```text
 //! running for long    bot bot bot bot
@@ -20,8 +21,10 @@ use tokio::time::timeout;
 use uuid::Uuid;
 
 const LONG: Duration = Duration::from_secs(2);
-/// No more than this many times the usual number ever run.
+/// No more than this many times the usual number ever run, but for users' first ones.
 const MOST_OVER_USUAL: usize = 4;
+/// The same for those. It only spares the node's threads, and is more than the analysts that Ballpark is built for.
+const MOST_FIRSTS_OVER_USUAL: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Whose query it is, and how old.
@@ -110,7 +113,8 @@ impl Line {
         let (user, ticket) = heads.min_by_key(|&(user, ticket)| (held_by(user), ticket))?;
         let recent = self.running.values().filter(|(_, began)| now < *began + LONG).count();
         let has_far_fewer = self.running.values().any(|&(other, _)| 2 * held_by(user) < held_by(other));
-        let may_join = has_far_fewer && recent < usual && self.running.len() < MOST_OVER_USUAL * usual;
+        let most = usual * if held_by(user) == 0 { MOST_FIRSTS_OVER_USUAL } else { MOST_OVER_USUAL };
+        let may_join = has_far_fewer && recent < usual && self.running.len() < most;
         (self.running.len() < usual || may_join).then_some((user, ticket))
     }
 

@@ -44,6 +44,8 @@ pub struct Column {
     /// Of its stored integers.
     pub range: Option<(i64, i64)>,
     pub null_share: f64,
+    /// About the most of its rows that one value can have.
+    pub repeated_share: f64,
     pub bytes: f64,
     /// Rows with the same value lie in the partition of that value.
     pub is_shard_key: bool,
@@ -82,7 +84,15 @@ impl Column {
     pub fn unknown(of: &DataType, rows: f64) -> Self {
         let bytes = of.primitive_width().map_or(TEXT_BYTES, |bytes| bytes as f64);
         let source = Source { id: u64::MAX, rows };
-        Self { domain: rows.max(1.0), range: None, null_share: 0.1, bytes, is_shard_key: false, source }
+        Self {
+            domain: rows.max(1.0),
+            range: None,
+            null_share: 0.1,
+            repeated_share: 0.0,
+            bytes,
+            is_shard_key: false,
+            source,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
-use ballpark_catalog::{Stored, Table};
+use ballpark_catalog::{Repeats, Stored, Summary, Table};
 use ballpark_plan::{ExactPlan, Scalar};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -89,6 +89,7 @@ fn measure(number: usize, table: &Table, segments: &[Arc<Stored>], columns: &[us
             domain: table.distinct[at].count().max(in_one).min(in_each).min(room).max(1.0),
             range,
             null_share: stats().map(|it| it.nulls as f64).sum::<f64>() / rows,
+            repeated_share: segments.iter().map(|it| Repeats::of(&it.info, at).0).sum::<f64>() / rows,
             // A short text lies within its view.
             bytes: of
                 .primitive_width()

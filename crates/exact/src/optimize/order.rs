@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use ballpark_catalog::Repeats;
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
@@ -18,6 +19,8 @@ use super::join::Terms;
 use super::{Estimated, Pass};
 
 const MOST_SEARCHED: usize = 10;
+/// Joining so many rows too early costs little beside the pairs of a hot key.
+const MOST_IN_A_SIEVE: f64 = 8e6;
 
 /// Some relations, a bit for each.
 type Set = u128;
@@ -246,10 +249,30 @@ impl<'a> Search<'a> {
         Tree {
             set,
             side: Side { rows, row_bytes, decoded: 0.0, is_local: a.side.is_local && b.side.is_local },
-            cost: a.cost + b.cost + cost,
+            cost: a.cost + b.cost + cost + self.needless_pairs(a, b).max(self.needless_pairs(b, a)),
             sharded_by: probe.sharded_by.filter(|_| exchange != Exchange::Shuffle),
             branches: Some([a.clone(), b.clone()]),
         }
+    }
+
+    /// The pairs that one hot key could make here, if they are very many and a relation that is still to come could have
+    /// dropped them beforehand. It is one that hangs on a unique column of `ours`. No statistic says whether it does drop them.
+    fn needless_pairs(&self, ours: &Tree, theirs: &Tree) -> f64 {
+        let hottest = self.classes.iter().filter_map(|class| {
+            let [our, their] = [ours, theirs].map(|tree| class.iter().find(|key| key.of & tree.set != 0));
+            let rows = |key: &Key, tree: &Tree| key.column.repeated_share * tree.side.rows;
+            Some((rows(our?, ours) * rows(their?, theirs), our?.of))
+        });
+        let Some((pairs, hot)) = hottest.min_by(|a, b| a.0.total_cmp(&b.0)) else { return 0.0 };
+        let has_sieve = |class: &Vec<Key>| {
+            let is_unique = |key: &Key| key.of == hot && 1.5 * key.column.domain > key.column.source.rows;
+            let is_sieve = |key: &Key| {
+                let rows = self.relations[key.of.trailing_zeros() as usize].estimate.rows;
+                key.of & ours.set == 0 && rows <= MOST_IN_A_SIEVE
+            };
+            relations_of(class) & theirs.set == 0 && class.iter().any(is_unique) && class.iter().any(is_sieve)
+        };
+        if pairs >= Repeats::TOO_MANY_PAIRS && self.classes.iter().any(has_sieve) { pairs } else { 0.0 }
     }
 
     /// The columns of these relations that are still needed once they are joined.

@@ -44,6 +44,7 @@ use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
 use super::sink::SinkExec;
+use super::windows::with_copied_texts;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
 use crate::node::Sandbox;
@@ -75,7 +76,7 @@ const FRUGAL_STREAMS: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
     Quick,
-    /// Slower, but every join and sort can spill, batches are smaller, and streams are fewer.
+    /// Slower, but every join and sort can spill, batches are smaller, streams are fewer, and windows keep less.
     Frugal,
 }
 
@@ -217,7 +218,10 @@ impl Planner {
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
-        let logical = stoppable(with_small_sets(plan.clone())?)?;
+        let mut logical = stoppable(with_small_sets(plan.clone())?)?;
+        if self.setting.manner == Manner::Frugal {
+            logical = with_copied_texts(logical)?;
+        }
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barriers)]);
         let mut physical = planner.create_physical_plan(&logical, &session).await?;
         require_kept(&logical, &physical)?;

@@ -11,7 +11,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
-use ballpark_memory::{OUT_OF_MEMORY, compact, shown_bytes};
+use ballpark_memory::{compact, shown_bytes};
 use ballpark_storage::{Projected, Rows, Segment, SegmentInfo, prefetch};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Piece, Scan};
 use crate::Holder;
+use crate::node::verdict_on_read;
 
 /// With conditions, rows are taken more at a time, so that those that pass still make batches of some size.
 const BATCH_ROWS: u32 = 8192;
@@ -47,7 +48,8 @@ impl Read {
         let encode = move || {
             let mut writer =
                 StreamWriter::try_new(Vec::new(), &self.scan.table.project(&self.scan.columns)?)?;
-            self.batches(&segment)?.iter().try_for_each(|batch| writer.write(&compacted(batch)?))?;
+            let batches = self.batches(&segment).map_err(verdict_on_read)?;
+            batches.iter().try_for_each(|batch| writer.write(&compacted(batch)?))?;
             Ok(writer.into_inner()?.into())
         };
         let encoded = node.in_background(Box::new(encode)).await;
@@ -175,7 +177,7 @@ impl Reader {
         for holder in holders {
             match self.peers.run(&holder, read).await {
                 Ok(bytes) => return Ok(StreamReader::try_new(&bytes[..], None)?.collect::<Result<_, _>>()?),
-                Err(error) if error.is_transient() || error.code == OUT_OF_MEMORY => failure = error,
+                Err(error) if error.is_transient() => failure = error,
                 Err(error) => return Err(error),
             }
         }

@@ -47,6 +47,11 @@ impl Remembered {
         Self(cache.build())
     }
 
+    pub fn clear(&self) {
+        self.0.invalidate_all();
+        self.tidy();
+    }
+
     pub fn tidy(&self) {
         self.0.run_pending_tasks();
     }

@@ -24,6 +24,7 @@ mod hugeint;
 mod infinity;
 mod json;
 mod kernels;
+mod long_match;
 mod quantile;
 mod refusals;
 mod sliding;

@@ -23,6 +23,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr_common::datum::apply_cmp;
 use itertools::Itertools;
 
+use super::long_match::{self, states};
 use super::text::Lengthening;
 
 /// The pairs of a byte of one text and a byte of the other in a step: some tens of milliseconds.
@@ -31,6 +32,8 @@ const STEP_PAIRS: usize = 1 << 24;
 const STEP_PATTERNS: usize = 4;
 /// With no more states than this, a pattern takes about as long as its texts are.
 const FEW_STATES: usize = 64;
+/// The search for each match may read the rest of its text, so the matches of a longer text are found one at a time.
+const SEARCHED_AT_ONCE: usize = 8 << 10;
 
 /// Has an expression's dear functions work in steps.
 pub fn in_steps(expr: Expr) -> Result<Transformed<Expr>> {
@@ -109,14 +112,31 @@ impl Stepwise {
             if ends_step(row) || is_full {
                 carry_on()?;
                 let piece = with_arrays(call, row + 1 - first, |all| Ok(all.slice(first, row + 1 - first)))?;
-                pieces.push(match self.name() == "levenshtein" && pairs > STEP_PAIRS {
-                    true => long_distance(&piece)?,
-                    false => self.0.invoke_with_args(piece)?.into_array(row + 1 - first)?,
+                pieces.push(match if pairs > STEP_PAIRS { self.of_one_long_row(&piece)? } else { None } {
+                    Some(result) => result,
+                    None => self.0.invoke_with_args(piece)?.into_array(row + 1 - first)?,
                 });
                 (first, pairs) = (row + 1, 0);
             }
         }
         Ok(concat(&pieces.iter().map(AsRef::as_ref).collect_vec())?)
+    }
+
+    fn of_one_long_row(&self, row: &ScalarFunctionArgs) -> Result<Option<ArrayRef>> {
+        match self.name() {
+            "levenshtein" => long_distance(row).map(Some),
+            function => long_match::evaluate(function, row),
+        }
+    }
+
+    /// In pairs, from the bytes of one row's text and the size of its other argument.
+    fn cost(&self, (text, other): (usize, usize)) -> usize {
+        let finds_every_match = ["regexp_replace", "regexp_count", "regexp_instr"].contains(&self.name());
+        match finds_every_match {
+            true if text > SEARCHED_AT_ONCE => usize::MAX,
+            true => text.saturating_mul(other.max(text / FEW_STATES)),
+            false => text.saturating_mul(other),
+        }
     }
 
     /// Rows with the same pattern go together, so that each is compiled about once.
@@ -128,7 +148,7 @@ impl Stepwise {
         let call = with_arrays(call, call.number_rows, |all| Ok(take(all, &order, None)?))?;
         let runs = sorted.iter().map(|&(pattern, _)| pattern).dedup_with_count();
         let sizes = runs.flat_map(|(rows, pattern)| std::iter::repeat_n(pattern.map_or(0, states), rows));
-        let costs = lengths(&call, 0)?.into_iter().zip(sizes).map(|(text, size)| text.saturating_mul(size));
+        let costs = lengths(&call, 0)?.into_iter().zip(sizes).map(|row| self.cost(row));
         let mut compiled = 0;
         let results = self.invoke_in_steps(&call, costs, |row| {
             let is_last = sorted.get(row + 1).is_none_or(|next| next.0 != sorted[row].0);
@@ -181,7 +201,7 @@ impl ScalarUDFImpl for Stepwise {
             }
             (Some(_), false) => lengths(&call, 1)?,
         };
-        let costs = lengths(&call, 0)?.into_iter().zip(others).map(|(one, other)| one.saturating_mul(other));
+        let costs = lengths(&call, 0)?.into_iter().zip(others).map(|row| self.cost(row));
         Ok(self.invoke_in_steps(&call, costs, |_| false)?.into())
     }
 }
@@ -244,20 +264,6 @@ fn lengths(call: &ScalarFunctionArgs, at: usize) -> Result<Vec<usize>> {
             Err(_) => vec![0; texts.len()],
         },
     })
-}
-
-/// About how many states a regular expression may be in at once. `x{9}` adds nine, and `(..){9}` multiplies by nine.
-fn states(pattern: &str) -> usize {
-    let (mut added, mut factor) = (pattern.len(), 1usize);
-    for (at, _) in pattern.match_indices('{') {
-        let counts = pattern[at + 1..].split('}').next().unwrap_or_default().split(',');
-        let count = counts.filter_map(|count| count.trim().parse().ok()).max().unwrap_or(1);
-        match pattern[..at].ends_with([')', '}']) {
-            true => factor = factor.saturating_mul(count.max(1)),
-            false => added = added.saturating_add(count),
-        }
-    }
-    added.saturating_mul(factor).min(1 << 16)
 }
 
 /// The edit distance of one pair of texts that is itself too much for a step.

@@ -1,5 +1,6 @@
 //! How many rows a join is likely to give, which decides the order of a chain.
 
+use ballpark_catalog::Repeats;
 use datafusion::logical_expr::Expr;
 
 use itertools::Itertools;
@@ -81,7 +82,8 @@ pub fn satellites_of(
 /// them only to be dropped.
 ///
 /// That is so where a small table would undo a large fan-out, or where it asks for a column that leaves nothing to
-/// fold. A small average then says little, since one key may be hot. A larger one must be likely to drop most rows.
+/// fold. A small average then says little, since one key may be hot. A larger one must be likely to drop most rows,
+/// unless one key could make so many pairs that no chance is taken.
 fn sieve_of(
     input: usize,
     joined: Inputs,
@@ -92,6 +94,7 @@ fn sieve_of(
     let is_unique = |expr: &Expr| is_unique_in(input, expr, scope);
     let fan_out = partners(input, joined, predicates, scope);
     let may_fan_out = !keys_of(input, joined, predicates, scope).iter().any(|(_, key)| is_unique(key));
+    let may_be_hot = most_pairs_of_a_key(input, joined, predicates, scope) >= Repeats::TOO_MANY_PAIRS;
     let is_sieve = |&other: &usize| {
         let mut between = predicates.iter().filter(|it| scope.inputs_of(it) >> other & 1 == 1);
         let keys = keys_of(other, 1 << input, predicates, scope);
@@ -105,14 +108,24 @@ fn sieve_of(
         let (rows, left) = (scope.facts(other).table_rows(), expected_rows(other, scope));
         let in_range =
             keys.iter().map(|(ours, theirs)| share_in_range(theirs, ours, scope)).fold(1.0, f64::min);
-        let drops_most =
-            (rows <= CACHED_ROWS || left <= GATHERED_ROWS) && left * in_range <= SELECTIVE * values;
+        let (is_at_hand, drops_most) =
+            (rows <= CACHED_ROWS || left <= GATHERED_ROWS, left * in_range <= SELECTIVE * values);
         let is_small = rows <= TRIFLING_ROWS;
-        let pays = if is_small { adds_no_rows } else { drops_most };
+        let pays = is_at_hand && may_be_hot || if is_small { adds_no_rows } else { is_at_hand && drops_most };
         between.clone().all(|it| scope.inputs_of(it) == 1 << input | 1 << other)
             && (is_small && undoes_it || may_fan_out && pays && between.any(spoils_fold))
     };
     tables.iter().copied().filter(|&other| other != input).find(is_sieve)
+}
+
+/// The pairs that joining `input` would make of one key, if all the repeated values of each side were that one.
+fn most_pairs_of_a_key(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
+    let repeats = |key: &Expr| match scope.stored(scope.uncast(key)) {
+        Some((of, at)) => scope.facts(of).table.segments.summary::<Repeats>(at).0,
+        None => 0.0,
+    };
+    let keys = keys_of(input, joined, predicates, scope);
+    keys.iter().map(|(left, right)| repeats(left) * repeats(right)).reduce(f64::min).unwrap_or(0.0)
 }
 
 /// Of the range of a stored key, the share that lies within that of another.

@@ -89,6 +89,12 @@ impl Ranges {
         }
     }
 
+    pub fn clear(&self) {
+        self.indexes.invalidate_all();
+        self.splits.invalidate_all();
+        self.tidy();
+    }
+
     pub fn tidy(&self) {
         self.indexes.run_pending_tasks();
         self.splits.run_pending_tasks();

@@ -1,0 +1,13 @@
+# H08: the part around a subquery's bounds could not be cancelled by its id
+
+**How it showed.** Once the subquery had ended, the rest ran unlisted, and `ballpark cancel` found no such query.
+
+**Cause.** Only the subquery had a place among a coordinator's queries.
+
+**Fix.** The rest takes one too, under the same id and with the whole SQL.
+
+**Test.** `test_the_part_around_a_subquerys_bounds_*` in `tests/defects/test_runaways.py`.
+
+**Cost.** It counts towards its user's `max_queries`.
+
+**Who tried to break it.** Nobody yet.

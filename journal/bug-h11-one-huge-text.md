@@ -1,0 +1,14 @@
+# H11: a cancel did not stop one regular expression over one huge text
+
+**How it showed.** A `regexp_replace` of every match in one text of 3 MB kept a core busy long after its cancel. So did one search, or one LIKE, with a large pattern.
+
+**Cause.** A step was one row at least, and the library cannot be interrupted.
+
+**Fix.** For such a row, matches are found one at a time, and a search that may be long follows the library's automaton a byte at a time (`plan/dialect/long_match.rs`). Both ask whether to carry on.
+`regexp_match`, which DuckDB does not have, refuses such a text.
+
+**Test.** `test_a_cancel_stops_one_regular_expression_*` and `test_regular_expressions_over_huge_texts_*` in `tests/defects/test_runaways.py`. A unit test compares the search with the library's on 1,728 patterns.
+
+**Cost.** A search of more than 64 million pairs of a byte and a state is many times slower than the library's usually is.
+
+**Who tried to break it.** Nobody yet.
