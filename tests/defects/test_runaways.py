@@ -146,6 +146,64 @@ def test_P06_a_read_for_another_node_waits_for_the_memory_that_an_older_query_ho
     assert modest.outcome(60) == "exact"
 
 
+def test_P06_a_query_is_not_refused_for_a_share_of_its_budget_that_others_made_smaller(start):
+    """Beside other queries more of its operators run at the same moment, and its one large group cannot spill."""
+    cluster = start("--workers 3 --layout fixed --coordinator-flag=--query-memory=128")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    sql = "SELECT h, COUNT(DISTINCT id), AVG(x) FROM t GROUP BY ROLLUP (1) ORDER BY 1 LIMIT 2"
+    cluster.check(sql, without=["estimates"])
+    queries = [Query(cluster, sql, without=["estimates"]) for _ in range(8)]
+    assert [query.outcome(120) for query in queries] == ["exact"] * 8
+
+
+def test_Q08_sets_of_rows_and_sorted_lists_of_texts_are_kept_within_memory(start):
+    cluster = start("--workers 2 --partitions 2 --worker-flag=--memory=512 --coordinator-flag=--memory=512")
+    cluster.load("t", ROWS.format(200_000), "--shard-key id")
+    values = ["COUNT(DISTINCT (NULLIF(a, 3), left(s, 1), x < 5))", "COUNT(DISTINCT CASE WHEN a > 2 THEN (h, s) END)"]
+    values += ["length(string_agg(DISTINCT s, ','))", "ascii(string_agg(s, ',' ORDER BY x DESC))", "ascii(string_agg(DISTINCT s, '' ORDER BY s))"]
+    for value in values:
+        rows = f"SELECT {value} AS v, COUNT(*) AS n, COUNT(DISTINCT x) AS d FROM t GROUP BY id // 2"
+        cluster.check(f"SELECT SUM(v), SUM(n), SUM(d) FROM ({rows})", without=["estimates"])
+
+
+def test_an_exact_only_query_says_that_it_waits_as_soon_as_its_workers_are_found_silent(start):
+    """That takes a second. Calling on them once more would take another."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("t", ROWS.format(1_000_000), "--shard-key id")
+    cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
+    workers, delays = ["worker-0", "worker-1"], []
+    for _ in range(3):
+        query = Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u")
+        eventually(lambda: query.outcome(1.5) == "running")
+        began = time.monotonic()
+        list(map(cluster.pause, workers))
+        eventually(lambda: query.outcome(0) == "waiting", 10)
+        delays.append(time.monotonic() - began)
+        query.disconnect()
+        list(map(cluster.resume, workers))
+        time.sleep(2)
+    assert min(delays) < 1.7, delays
+
+
+def test_H28_many_users_long_tasks_keep_nobody_from_an_estimate_or_from_exact(start):
+    cluster = start("--workers 1 --layout fixed --worker-flag=--threads=2")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
+    dear = [Query(cluster, "SELECT SUM(sin(t.h + u.id)) FROM t, u", cluster.issue(f"user{n}")) for n in range(18)]
+    dear[-1].outcome(4)
+    assert Query(cluster, "SELECT SUM(x) FROM t", until=0.01).outcome(60) in ("stopped", "exact")
+    assert Query(cluster, "SELECT SUM(x) FROM t").outcome(60) == "exact"
+
+
+def test_several_users_slow_exports_keep_nobody_else_from_exporting(start):
+    cluster = start("--workers 1 --coordinator-flag=--memory=512")
+    cluster.load("t", "SELECT i, md5(i::VARCHAR) AS s FROM range(2000000) t(i)")
+    unread = [cluster.http("POST", "/v1/export", {"table": "t"}, cluster.issue(f"slow{n}")) for n in range(2)]
+    time.sleep(2)
+    cluster.run("export", "SELECT 1", cluster.folder / "one.parquet", timeout=30)
+    assert all(pq.read_table(io.BytesIO(reply.read())).num_rows == 2_000_000 for reply in unread)
+
+
 def test_estimates_go_on_without_a_worker_that_is_short_of_memory(start):
     cluster = start("--workers 3 --layout fixed")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")

@@ -39,6 +39,8 @@ const MOST_WAITING_IN_BACKGROUND: usize = 2;
 const LONG_JOB: Duration = Duration::from_secs(1);
 /// So many long jobs for each core may have others run beside them.
 const MOST_LONG_JOBS: usize = 4;
+/// So many more may, for a user who has no job running. It is more than the analysts that Ballpark is built for.
+const MOST_FIRST_JOBS: usize = 256;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 
 /// Sorts in the order in which one user's work is served.
@@ -233,13 +235,18 @@ impl Lane {
     fn long_jobs<'a>(&self, queue: &'a Queue) -> impl Iterator<Item = u32> + use<'a> {
         let now = Instant::now();
         let long = queue.running.iter().filter(move |(_, began)| *began + LONG_JOB < now);
-        long.map(|&(user, _)| user).take(MOST_LONG_JOBS * self.cores)
+        long.map(|&(user, _)| user).take(MOST_LONG_JOBS * self.cores + MOST_FIRST_JOBS)
     }
 
     fn has_place_for(&self, user: u32, queue: &Queue) -> bool {
         let (running, places) = (queue.running.len(), self.places(queue));
-        running < places
-            || running < places + self.long_jobs(queue).count() && self.long_jobs(queue).all(|it| it != user)
+        let may_pass = || {
+            let is_first = queue.running.iter().all(|&(other, _)| other != user);
+            let most = if is_first { usize::MAX } else { MOST_LONG_JOBS * self.cores };
+            running < places + self.long_jobs(queue).count().min(most)
+                && self.long_jobs(queue).all(|it| it != user)
+        };
+        running < places || may_pass()
     }
 
     /// Has one more thread look for a job.

@@ -59,7 +59,7 @@ pub enum Outcome {
 }
 
 impl Attempt<'_> {
-    pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
+    pub async fn run(&self, mut allowance: Allowance) -> Result<Outcome> {
         let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
         let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
         let host = Host {
@@ -72,6 +72,7 @@ impl Attempt<'_> {
             was_crowded,
         };
         tracing::info!(members = self.members.len(), "an exact attempt begins");
+        allowance.is_shared = self.manner != Manner::Unshared;
         let sandbox = Sandbox::open(allowance, *asker, was_crowded).await?;
         let host_on = async |member: &String| {
             let unheard = peers.run(member, &host).await?;

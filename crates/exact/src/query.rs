@@ -314,6 +314,14 @@ impl Tactics {
             Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
                 self.manner = Manner::Frugal;
             }
+            // It was refused by its own budget, and not by a node.
+            Kind::User
+                if error.code == OUT_OF_MEMORY
+                    && self.manner == Manner::Frugal
+                    && error != ballpark_memory::shortage() =>
+            {
+                self.manner = Manner::Unshared;
+            }
             // What made it do with fewer members may have passed.
             Kind::User
                 if error.code == OUT_OF_MEMORY
@@ -389,7 +397,7 @@ mod tests {
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
         assert!(tactics().learn(Error::overflow("a sum"), 4, &[]).is_err());
-        for error in [Error::user(OUT_OF_MEMORY, ""), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
+        for error in [ballpark_memory::shortage(), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
             let mut tactics = tactics();
             assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Ok(()));
             assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Err(error));

@@ -8,7 +8,7 @@
 //! A query may stay in the background for hours. So some of those places go to the stage that has waited longest.
 //!
 //! A stage of a join on no key may itself be out for hours. While one user has half of the places taken in that way,
-//! others may have one stage each beyond them.
+//! others may have one stage each beyond them. So they may, one after another, while every stage that is out is a long one.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -88,7 +88,7 @@ impl Throttle {
                     return permit
                         .expect("a waiter leaves the queue only with its permit, or once it has given up");
                 }
-                Err(_) if lane.is_hogged(&lane.queue.lock().out) => lane.grant(),
+                Err(_) if lane.may_be_passed(&lane.queue.lock().out) => lane.grant(),
                 Err(_) => {}
             }
         }
@@ -102,10 +102,12 @@ impl Lane {
         }
     }
 
-    fn is_hogged(&self, out: &HashMap<u64, Out>) -> bool {
+    fn may_be_passed(&self, out: &HashMap<u64, Out>) -> bool {
         let long = out.values().filter(|it| it.since.elapsed() > LONG_STAGE);
-        let by_user = long.map(|it| (it.user, it.partitions)).into_grouping_map().sum();
-        by_user.into_values().any(|partitions| 2 * partitions >= self.partitions)
+        let by_user = long.clone().map(|it| (it.user, it.partitions)).into_grouping_map().sum();
+        let is_hogged = by_user.into_values().any(|partitions| 2 * partitions >= self.partitions);
+        let taken: usize = out.values().map(|it| it.partitions).sum();
+        is_hogged && taken < 2 * self.partitions || long.count() == out.len()
     }
 
     /// Takes room for the next waiter, if there is enough.
@@ -123,8 +125,7 @@ impl Lane {
         if taken + waiting[at].partitions > self.partitions {
             let has_none =
                 |waiter: &Waiter| out.values().all(|it| it.user != waiter.seniority.share().user());
-            let may_pass = taken < 2 * self.partitions && self.is_hogged(out);
-            at = may_pass.then(|| waiting.iter().position(has_none))??;
+            at = self.may_be_passed(out).then(|| waiting.iter().position(has_none))??;
         }
         let waiter = waiting.remove(at)?;
         let (user, partitions) = (waiter.seniority.share().user(), waiter.partitions);

@@ -38,6 +38,8 @@ pub struct Allowance {
     pub threads: usize,
     /// Whether its threads give way to those of online queries.
     pub gives_way: bool,
+    /// Whether all its operators share one budget.
+    pub is_shared: bool,
     /// `None` on a coordinator.
     pub holder: Option<Arc<dyn Holder>>,
     limits: ExactLimits,
@@ -48,7 +50,7 @@ impl Allowance {
     /// Clears away whatever a crash left spilled in the node's `dir`.
     pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
         std::fs::remove_dir_all(spill_dir(dir)).ok();
-        Self { threads, gives_way: true, holder: None, limits, dir: dir.into() }
+        Self { threads, gives_way: true, is_shared: true, holder: None, limits, dir: dir.into() }
     }
 
     /// The memory and the disk of one attempt.
@@ -57,7 +59,10 @@ impl Allowance {
         let with_disk = |mode| {
             let disk = DiskManagerBuilder::default().with_mode(mode).with_max_temp_directory_size(u64::MAX);
             RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(Budget::new(self.limits.memory.unwrap_or(usual_memory))))
+                .with_memory_pool(Arc::new(Budget::new(
+                    self.limits.memory.unwrap_or(usual_memory),
+                    self.is_shared,
+                )))
                 .with_disk_manager_builder(disk)
                 .with_max_spill_merge_fan_in(MERGE_FAN_IN)
                 .build_arc()

@@ -20,11 +20,12 @@ const GRANTED_TO_SORT: usize = 10 << 20;
 pub struct Budget {
     pool: FairSpillPool,
     bytes: usize,
+    is_shared: bool,
 }
 
 impl Budget {
-    pub fn new(bytes: usize) -> Self {
-        Self { pool: FairSpillPool::new(bytes), bytes }
+    pub fn new(bytes: usize, is_shared: bool) -> Self {
+        Self { pool: FairSpillPool::new(bytes), bytes, is_shared }
     }
 }
 
@@ -56,6 +57,8 @@ impl MemoryPool for Budget {
             _ if name.starts_with("ExternalSorterMerge") => GRANTED_TO_SORT + self.bytes,
             _ => GRANTED_BYTES,
         };
+        let always_spills = ["ExternalSorter", "Partial", "Repartition"].iter().any(|it| name.contains(it));
+        let granted = if self.is_shared || always_spills { granted } else { granted.max(self.bytes) };
         if reservation.size() + more > granted {
             return self.pool.try_grow(reservation, more);
         }
@@ -84,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_sort_can_begin_though_others_hold_all_the_memory() -> Result<()> {
-        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(64 << 20));
+        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(64 << 20, true));
         let join = MemoryConsumer::new("HashJoinInput").register(&budget);
         join.try_grow(64 << 20)?;
         let set_aside = ConfigOptions::default().execution.sort_spill_reservation_bytes;
@@ -92,8 +95,19 @@ mod tests {
     }
 
     #[test]
+    fn what_an_aggregate_gets_of_an_unshared_budget_does_not_depend_on_the_others() -> Result<()> {
+        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(512 << 20, false));
+        let register = |name: &str| MemoryConsumer::new(name).with_can_spill(true).register(&budget);
+        let _others = ["RepartitionExec[0]"; 10].map(register);
+        let aggregate = register("FinalHashAggregateStream[0]");
+        aggregate.try_grow(512 << 20)?;
+        assert!(aggregate.try_grow(1).is_err());
+        Ok(())
+    }
+
+    #[test]
     fn a_sort_can_merge_the_rows_that_it_must_spill() -> Result<()> {
-        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(64 << 20));
+        let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(64 << 20, true));
         let sort = MemoryConsumer::new("ExternalSorter[0]").with_can_spill(true).register(&budget);
         sort.try_grow(64 << 20)?;
         MemoryConsumer::new("ExternalSorterMerge[0]").register(&budget).try_grow(32 << 20)

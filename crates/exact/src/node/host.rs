@@ -170,7 +170,7 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
     let asker = Asker { query, ..Asker::new(user, age) };
     let _turn = hosted.turn(asker).await?;
     let mut allowance = hosted.allowance.clone();
-    allowance.holder = Some(node.clone());
+    (allowance.holder, allowance.is_shared) = (Some(node.clone()), manner != Manner::Unshared);
     let sandbox = Sandbox::open(allowance, asker, was_crowded).await?;
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());

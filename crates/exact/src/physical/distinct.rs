@@ -1,24 +1,27 @@
-//! COUNT(DISTINCT) of texts.
+//! Aggregates that keep the texts of each group.
 //!
-//! DataFusion's begins with a table of tens of kilobytes for each group, and makes thousands of those before it next
-//! counts its memory. This one takes only what its texts need, so it is counted in time, and can spill.
+//! DataFusion's COUNT(DISTINCT) begins with a table of tens of kilobytes for each group, and makes thousands of those before it next
+//! counts its memory. This one takes only what its texts need, so it is counted in time, and can spill. Of rows, DataFusion's
+//! counts a whole batch for each one. And a STRING_AGG that sorts its texts takes kilobytes for each that is a view.
 
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, LargeStringArray};
+use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, LogicalPlan, Signature, Volatility,
-    WindowFunctionDefinition,
+    self, Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, LogicalPlan, Signature,
+    Volatility, WindowFunctionDefinition,
 };
 
 /// What the allocator adds to each text.
@@ -34,7 +37,12 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
         let is_one = |name: &str, is_distinct: bool, args: &[Expr]| {
             name == "count"
                 && is_distinct
-                && matches!(args, [it] if it.get_type(&schema).is_ok_and(|of| of.is_string()))
+                && matches!(args, [it] if it.get_type(&schema).is_ok_and(|of| of.is_string() || of.is_nested()))
+        };
+        let copy = |text: &mut Expr| {
+            if text.as_literal().is_none() && text.get_type(&schema).is_ok_and(|of| of == DataType::Utf8View) {
+                *text = logical_expr::cast(std::mem::take(text), DataType::LargeUtf8);
+            }
         };
         node.map_expressions(|expr| {
             let (name, ours) = (names.save(&expr), Arc::new(AggregateUDF::from(CountTexts)));
@@ -44,6 +52,12 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
                     if is_one(it.func.name(), it.params.distinct, &it.params.args) =>
                 {
                     it.func = ours
+                }
+                Expr::AggregateFunction(AggregateFunction { func, params })
+                    if func.name() == "string_agg" && (params.distinct || !params.order_by.is_empty()) =>
+                {
+                    let keys = params.order_by.iter_mut().map(|by| &mut by.expr);
+                    params.args.iter_mut().take(1).chain(keys).for_each(copy)
                 }
                 Expr::WindowFunction(it) if is_one(it.fun.name(), it.params.distinct, &it.params.args) => {
                     it.fun = WindowFunctionDefinition::AggregateUDF(ours)
@@ -82,7 +96,7 @@ impl AggregateUDFImpl for CountTexts {
     }
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let text = Field::new_list_field(DataType::LargeUtf8, true);
+        let text = Field::new_list_field(DataType::LargeBinary, true);
         Ok(vec![Field::new_list(format!("{}[texts]", args.name), text, true).into()])
     }
 
@@ -97,12 +111,12 @@ impl AggregateUDFImpl for CountTexts {
 
 #[derive(Debug, Default)]
 struct Texts {
-    seen: HashSet<Box<str>>,
+    seen: HashSet<Box<[u8]>>,
     bytes: usize,
 }
 
 impl Texts {
-    fn add<'a>(&mut self, texts: impl Iterator<Item = Option<&'a str>>) {
+    fn add<'a>(&mut self, texts: impl Iterator<Item = Option<&'a [u8]>>) {
         for text in texts.flatten() {
             if !self.seen.contains(text) {
                 self.bytes += text.len() + TEXT_OVERHEAD;
@@ -114,9 +128,15 @@ impl Texts {
 
 impl Accumulator for Texts {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        match values[0].as_string_view_opt() {
-            Some(texts) => self.add(texts.iter()),
-            None => self.add(cast(&values[0], &DataType::LargeUtf8)?.as_string::<i64>().iter()),
+        let (column, of) = (&values[0], values[0].data_type());
+        match column.as_string_view_opt() {
+            Some(texts) => self.add(texts.iter().map(|text| text.map(str::as_bytes))),
+            None if of.is_nested() => {
+                let rows =
+                    RowConverter::new(vec![SortField::new(of.clone())])?.convert_columns(&values[..1])?;
+                self.add(rows.iter().enumerate().map(|(at, row)| column.is_valid(at).then(|| row.data())));
+            }
+            None => self.add(cast(column, &DataType::LargeBinary)?.as_binary::<i64>().iter()),
         }
         Ok(())
     }
@@ -126,7 +146,7 @@ impl Accumulator for Texts {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let texts = LargeStringArray::from_iter_values(&self.seen);
+        let texts = LargeBinaryArray::from_iter_values(&self.seen);
         Ok(vec![SingleRowListArrayBuilder::new(Arc::new(texts)).build_list_scalar()])
     }
 
@@ -135,6 +155,6 @@ impl Accumulator for Texts {
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.seen.capacity() * (size_of::<Box<str>>() + 1) + self.bytes
+        size_of::<Self>() + self.seen.capacity() * (size_of::<Box<[u8]>>() + 1) + self.bytes
     }
 }

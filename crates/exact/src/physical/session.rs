@@ -78,6 +78,8 @@ pub enum Manner {
     Quick,
     /// Slower, but every join and sort can spill, batches are smaller, streams are fewer, and windows keep less.
     Frugal,
+    /// The same, but what cannot always spill does not share its budget. Its share would depend on what else runs at the time.
+    Unshared,
 }
 
 /// What all the sessions of one attempt on one node share.
@@ -107,7 +109,7 @@ impl Setting {
         distributed.children_isolator_unions = false;
         let batch_bytes = BATCH_BYTES.min(ballpark_memory::total() / BATCHES_IN_MEMORY);
         let batch_rows = (batch_bytes / row_bytes.max(1)).min(BATCH_ROWS);
-        let batch_rows = if manner == Manner::Frugal { batch_rows / FRUGAL_BATCHES } else { batch_rows };
+        let batch_rows = if manner != Manner::Quick { batch_rows / FRUGAL_BATCHES } else { batch_rows };
         let mut config = SessionConfig::new()
             .with_target_partitions(STREAMS)
             .with_batch_size(batch_rows.max(1))
@@ -213,13 +215,13 @@ impl Planner {
         let streams = match self.setting.manner {
             Manner::Quick if is_small => 1,
             Manner::Quick => STREAMS,
-            Manner::Frugal => FRUGAL_STREAMS,
+            Manner::Frugal | Manner::Unshared => FRUGAL_STREAMS,
         };
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let mut logical = stoppable(with_small_sets(plan.clone())?)?;
-        if self.setting.manner == Manner::Frugal {
+        if self.setting.manner != Manner::Quick {
             logical = with_copied_texts(logical)?;
         }
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barriers)]);
@@ -243,7 +245,7 @@ impl Planner {
 
     /// None of DataFusion's that rewrite a plan is among them. Too many have changed an answer.
     fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-        let most_kept = if self.setting.manner == Manner::Frugal { self.batch_rows() } else { usize::MAX };
+        let most_kept = if self.setting.manner != Manner::Quick { self.batch_rows() } else { usize::MAX };
         vec![
             Arc::new(Fuse(self.pieces.clone())),
             Arc::new(Arrange { most_kept }),

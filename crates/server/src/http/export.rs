@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Weak};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, IntervalUnit, Schema, SchemaRef};
@@ -23,7 +24,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::spawn_blocking;
 
 use super::load::from_json;
@@ -36,6 +37,7 @@ use crate::whole::{pieces, widely_known_columns};
 
 const SEGMENTS_AT_ONCE: usize = 4;
 const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
+const PASS_EVERY: Duration = Duration::from_secs(2);
 
 /// An export holds a few segments, a batch and a row group. Those that might not fit beside the others wait.
 static TURNS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(turns()));
@@ -53,6 +55,27 @@ fn share_of(caller: &Caller) -> Arc<Semaphore> {
     let share = share.unwrap_or_else(|| Arc::new(Semaphore::new(turns() / 2)));
     shares.insert(caller.name.clone(), Arc::downgrade(&share));
     share
+}
+
+/// `None` for an export that runs beside those that have the turns. Two slow users would otherwise hold them all, so a user's
+/// only export does that once it has waited, if the coordinator has memory to spare.
+async fn turn(share: &Semaphore) -> Result<Option<SemaphorePermit<'static>>> {
+    /// One at a time, so that each finds the memory that the one before it took.
+    static PASSING: Semaphore = Semaphore::const_new(1);
+    let beside = async {
+        loop {
+            let _passing = PASSING.acquire().await;
+            tokio::time::sleep(PASS_EVERY).await;
+            if share.available_permits() + 1 == turns() / 2 && ballpark_memory::is_plentiful() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        turn = TURNS.acquire() => turn.map(Some).map_err(Error::bug),
+        () = beside => Ok(None),
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,8 +170,8 @@ fn encode(
     share: Arc<Semaphore>,
 ) -> impl Stream<Item = Result<Bytes>> {
     async_stream::try_stream! {
-        let own = share.acquire_owned().await.map_err(Error::bug)?;
-        let (turn, (sender, mut chunks)) = (TURNS.acquire().await.map_err(Error::bug)?, mpsc::channel(1));
+        let own = share.clone().acquire_owned().await.map_err(Error::bug)?;
+        let (turn, (sender, mut chunks)) = (turn(&share).await?, mpsc::channel(1));
         let writing = spawn_blocking(move || (write(writer, batches, &sender), turn, own).0);
         while let Some(chunk) = chunks.recv().await {
             yield chunk.into();
