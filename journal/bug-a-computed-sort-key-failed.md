@@ -13,4 +13,5 @@ rows that have just been sorted for unsorted. And a sort by a constant or by `ra
 
 **Cost.** A sort holds each computed key beside its row. Not measured.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sorted by computed keys under RANGE, DISTINCT, ROLLUP, FILTER and a recursive CTE,
+and by NaN and constants. All were right. A column that is itself named `#ahead 0` is refused.

@@ -13,4 +13,5 @@ every branch of an OR, and `(a = b) = true`.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, hid the key in twenty more ways, such as a CASE, a COALESCE, a join and a year.
+None was wrong. [A range of one value](bug-a-correlated-value-was-refused.md) was refused.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, moved dates by columns, intervals and subqueries, in both directions and in a
+filter of a large table. All were right, or an overflow.

@@ -11,4 +11,5 @@ now and then on those of its test, which also passed without that fix.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked offsets of 380,000 and 399,990 rows, also one over another, and both were
+right. No worker was short of memory in that, so the spill itself was not tried.

@@ -10,4 +10,5 @@
 
 **Cost.** Only to a query that skips over four billion rows, which is not distributed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put such numbers in limits and offsets over sorts, groups, joins, DISTINCT and
+unions, and in LAG, NTILE, NTH_VALUE and a frame, on 400,000 rows. All were right.

@@ -10,4 +10,5 @@
 
 **Cost.** One more look at each date that such a filter computes with.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded infinite dates and timestamps under thirteen more filters. Those that
+compare kept DuckDB's rows, and those that compute failed.

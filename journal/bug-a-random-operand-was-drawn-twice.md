@@ -8,8 +8,9 @@
 `IN (SELECT ..)`, which used to be refused. The SET of an UPDATE has no step ahead, and refuses such an operand.
 
 **Test.** `test_a_random_operand_is_drawn_once` and `test_a_correlated_value_may_be_sought_in_a_subquery` in `tests/defects/test_plans.py`.
-The ON of a join still draws twice: `test_a_random_operand_in_an_on_is_drawn_once` is expected to fail.
+The ON of a join has [a fix of its own](bug-a-random-operand-in-an-on.md).
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put `random()` in thirty more places. It was [still drawn
+twice](bug-a-random-operand-in-an-on.md) in a mean and in a correlated subquery.

@@ -10,4 +10,5 @@
 
 **Cost.** A second sort, for such queries.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, took the first rows of a sorted subquery through NOT EXISTS, ALL, two INs, and a
+correlated value beside an IN. The order held each time.

@@ -12,4 +12,5 @@ could be. The question is a join with no key, which lists all pairs.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked ten more, with offsets, totals, and semi and anti joins. All were right, but
+[one that tests only the outer row](bug-an-exists-of-the-outer-row-alone.md) did not end.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, mixed subqueries that are repeated, dead, empty, or differ only in a cast or an
+outer key. All were right, but [two that call `random()`](bug-a-random-operand-in-an-on.md) were given one answer.

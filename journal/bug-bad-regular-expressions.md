@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave bad, computed and huge patterns and bad flags to eight functions and
+operators, and to a DELETE. None was an internal error.

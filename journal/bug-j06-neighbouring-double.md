@@ -11,4 +11,5 @@ apart from theirs.
 
 **Cost.** Such a cast goes by way of text where the digits exceed 2^53, which is many times slower.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, matched 600 long decimals of three types with their doubles by USING, UNION,
+INTERSECT, EXCEPT, EXISTS, a correlated count and IS NOT DISTINCT FROM. None was lost.

@@ -12,4 +12,5 @@ offset is ignored beside a DATE. A time of day with an offset is still refused b
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent seven texts with offsets as parameters of INSERT, UPDATE, IN, LIKE, COALESCE
+and casts. None was cut. As a constant, [an offset was dropped](bug-an-offset-was-dropped-beside-a-timestamp.md) in COALESCE and the like.

@@ -11,4 +11,5 @@ but an AND, an OR, a BETWEEN and a list were not.
 
 **Cost.** Such a NOT IN reads its subquery three times.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried sixteen more, with constants from subqueries, NULLs of other types, an ON
+and a HAVING. All that DuckDB answers were right. Nearby, [ALL and ANY](bug-a-column-was-compared-with-itself.md) were not.

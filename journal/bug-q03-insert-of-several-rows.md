@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, inserted mixed cells into columns of seven types, also under a LIMIT, a UNION and
+a SELECT. Only the last lost anything: [a text before a number](bug-texts-in-values.md).

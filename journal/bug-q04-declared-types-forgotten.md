@@ -14,4 +14,5 @@ day and an offset other than zero, and say how to write either meaning.
 **Cost.** Such a text is refused for a plain TIMESTAMP too, where its offset was dropped. That includes JDBC's `setTimestamp`
 outside UTC; `CAST(? AS TIMESTAMP)` works.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, declared a dozen more types, and put a text with an offset in twenty places. The
+types held. [The offset was dropped](bug-an-offset-was-dropped-beside-a-timestamp.md) in ten of the places.

@@ -10,4 +10,6 @@
 
 **Cost.** Those frames need a cast.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried twenty more offsets and keys, which were right or refused, and 3,000 random
+frames. Those found [a median that counted months](bug-two-windows-with-wrong-values.md), and a large table showed [missing
+rows](bug-a-range-missed-rows-with-no-key.md).

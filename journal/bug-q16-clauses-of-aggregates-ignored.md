@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put DISTINCT, FILTER, ORDER BY and IGNORE NULLS on some twenty aggregates and
+windows. Each answer was DuckDB's. A grouped `BIT_XOR(DISTINCT ..)` beside another DISTINCT, and an ORDER BY in CORR beside other aggregates, fail
+with an unclear error.

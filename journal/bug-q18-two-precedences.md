@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, mixed `//` with forty other operators and tests. All bound as in DuckDB, but for
+[an IS after IS DISTINCT FROM](bug-a-test-after-is-distinct-from.md), in either grammar.

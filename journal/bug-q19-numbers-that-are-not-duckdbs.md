@@ -12,8 +12,9 @@ left: beside a sum, a column or a branch of a UNION with more places keeps them,
 more digits than DuckDB's, so a type does not show where it would round, and refusing them all would refuse right answers.
 
 **Test.** `test_Q19` in `tests/defects/test_sql.py`, and `test_numbers_are_duckdbs` in `test_types.py`.
-`test_Q19_a_union_with_a_sum_has_duckdbs_places` is expected to fail.
+[A second fix](bug-q19-places-beside-a-sum.md) mends the case that was left, and takes the place of `hugeint.rs`.
 
 **Cost.** The refusals above. The median of decimals of a full 38 digits is an overflow.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, found columns, VALUES and IN that kept places which DuckDB rounds away, and
+replaced the guess between the two types: see [the second fix](bug-q19-places-beside-a-sum.md). Shifts and CORR were not tried.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ordered fifteen unions, EXCEPTs and INTERSECTs by swapped, hidden and qualified
+names. None was wrong or an internal error. Six that DuckDB answers are refused, such as a union in parentheses.

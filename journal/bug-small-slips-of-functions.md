@@ -11,4 +11,5 @@ that does not compile was an internal error under `~`.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, found [the same slip, and a worse one, in `trunc`](bug-trunc-of-an-integer.md).
+Keys that are repeated in other ways were right.

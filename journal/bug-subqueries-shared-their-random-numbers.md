@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, repeated them in unions, joins, INs and with `uuid()`, and each had its own.
+[Correlated ones](bug-a-random-operand-in-an-on.md) did not.

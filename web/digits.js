@@ -12,7 +12,7 @@ const isExtreme = (value) => value !== 0 && (Math.abs(value) >= 1e15 || Math.abs
 
 function atPlace(value, power) {
   if (isExtreme(value) && Math.abs(power) > 7)
-    return value.toExponential(Math.min(Math.max(place(value, 1) - power, 0), 15));
+    return value.toExponential(Math.min(Math.max(place(value, 1) - power, 0), 16));
   const decimals = Math.min(Math.max(-power, 0), 100);
   const rounded = Math.round(value / 10 ** power) * 10 ** power + 0;
   return rounded.toLocaleString('en-US', {

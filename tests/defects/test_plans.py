@@ -223,11 +223,36 @@ def test_a_correlated_value_may_be_sought_in_a_subquery(up):
         cluster.check(f"SELECT id FROM orders o WHERE {value} {among} (SELECT price FROM orders WHERE id < 37)")
 
 
-@pytest.mark.xfail
 def test_a_random_operand_in_an_on_is_drawn_once(up):
-    """It is drawn for each end of the BETWEEN, as in PostgreSQL, so 24% of the pairs are kept."""
+    """Once for each of 360,000 pairs. Each margin is over ten standard errors."""
+    cluster = with_orders(up)
     sql = "SELECT COUNT(b.id) FROM orders a LEFT JOIN orders b ON random() + 0 * (a.id + b.id) BETWEEN 0.2 AND 0.3"
-    assert with_orders(up).sql(sql) == [[pytest.approx(36000, rel=0.06)]]
+    assert cluster.sql(sql) == [[pytest.approx(36000, rel=0.06)]]
+    for join in ["JOIN", "FULL JOIN"]:
+        pairs = f"FROM orders a {join} orders b ON"
+        assert cluster.sql(f"SELECT COUNT(a.id + b.id) {pairs} COALESCE(CASE WHEN random() < 0.5 THEN a.id END, b.id) IS NULL") == [[0]]
+        assert cluster.sql(f"SELECT COUNT(*) {pairs} floor(random() * 2) IN (a.id * 0, b.id * 0 + 1)") == [[360000]]
+        partners = f"SELECT COUNT(*) AS n {pairs} random() BETWEEN 0.25 AND 0.75 GROUP BY a.id"
+        assert cluster.sql(f"SELECT COUNT(*), MIN(n) > 170, MAX(n) < 430 FROM ({partners})") == [[600, True, True]]
+
+
+def test_a_mean_draws_its_random_numbers_once(up):
+    """It is a sum over a count, which must be of the same rows."""
+    cluster = with_sales(up)
+    for mean in ["AVG(CASE WHEN random() < 0.5 THEN 1 END)", "AVG(1) FILTER (WHERE random() < 0.5)"]:
+        on_both_paths(cluster, f"SELECT region, {mean} FROM sales GROUP BY 1")
+        cluster.check(f"SELECT DISTINCT {mean} OVER (PARTITION BY region) FROM sales")
+
+
+def test_a_random_subquery_or_cell_is_not_drawn_twice(up):
+    cluster = with_orders(up)
+    some = "(SELECT MAX(id) FROM orders m WHERE m.id = o.id AND random() < 0.5)"
+    on_both_paths(cluster, f"SELECT COUNT(*) FROM orders o WHERE COALESCE({some}, -1) IS NULL")
+    most = "(SELECT MAX(random()) FROM orders m WHERE m.kind = o.kind)"
+    for options in [{}, EXACT]:
+        assert cluster.sql(f"SELECT COUNT(*) FROM orders o WHERE {most} = {most}", **options) == [[0]]
+    cells = ", ".join(["(COALESCE(CASE WHEN random() < 0.5 THEN 1 END, 2))"] * 100)
+    assert rows_or_refusal(cluster, f"SELECT COUNT(x) FROM (VALUES {cells}) v(x)") in (None, [[100]])
 
 
 def test_not_in_minds_a_null_when_what_it_seeks_turns_out_constant(up):
@@ -254,17 +279,53 @@ def test_whether_a_subquery_has_rows_is_asked_once(up):
         "NOT EXISTS (SELECT 1 FROM sales WHERE amount < 0)",
     ]:
         cluster.check(f"SELECT COUNT(*), MAX(product) FROM sales WHERE {condition}", seconds=60)
+    # DuckDB lists all the pairs of this one.
+    later = "id < 5 OR EXISTS (SELECT 1 FROM sales other WHERE sales.id > 1000)"
+    assert cluster.sql(f"SELECT COUNT(*) FROM sales WHERE {later}", seconds=60) == [[399004]]
 
 
-@pytest.mark.xfail
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT COUNT(*) FROM orders o JOIN orders b ON b.id = (SELECT MAX(id) FROM orders m WHERE m.kind = o.kind)",
-        "SELECT id FROM orders o ORDER BY (SELECT MAX(id) FROM orders m WHERE m.kind = o.kind), id LIMIT 5",
+def test_a_correlated_value_may_stand_anywhere(up):
+    cluster = with_orders(up)
+    last = "(SELECT MAX(id) FROM orders m WHERE m.kind = o.kind)"
+    for sql in [
+        f"SELECT COUNT(*) FROM orders o JOIN orders b ON b.id = {last}",
+        f"SELECT o.id, b.id FROM orders b FULL JOIN orders o ON b.id = {last}",
+        "SELECT o.id FROM orders o JOIN orders b ON b.id = o.id + 1 AND b.price > (SELECT AVG(price) FROM orders m WHERE m.kind = b.kind AND m.state = o.state)",
+        f"SELECT SUM({last}), AVG({last}) FROM orders o",
+        f"SELECT {last}, COUNT(*) FROM orders o GROUP BY 1",
+        f"SELECT id, RANK() OVER (ORDER BY {last}) FROM orders o",
         "SELECT id, (SELECT COUNT(*) FROM orders m WHERE m.kind = o.kind AND o.price > 1) FROM orders o",
-    ],
-)
-def test_a_correlated_value_may_stand_anywhere(up, sql):
-    """These are refused: in an ON, in an ORDER BY, and with a condition on the outer row alone."""
-    with_orders(up).check(sql)
+        "SELECT COUNT(*) FROM orders o WHERE price < (SELECT MAX(price) FROM orders m WHERE o.state = 'a')",
+        "SELECT id, (SELECT COUNT(*) FROM orders m WHERE m.kind BETWEEN o.kind AND o.kind) FROM orders o",
+    ]:
+        on_both_paths(cluster, sql)
+    cluster.check(f"SELECT id FROM orders o ORDER BY {last}, id LIMIT 5", ordered=True)
+
+
+def test_a_range_that_ends_before_its_row_has_all_the_rows_with_no_key(up):
+    """They are more than one batch."""
+    cluster = with_sales(up)
+    for frame in ["NULLS FIRST RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING", "RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING"]:
+        counts = f"SELECT region, COUNT(*) OVER (ORDER BY NULLIF(region, 3) {frame}) AS n FROM sales"
+        cluster.check(f"SELECT DISTINCT region, n FROM ({counts})")
+
+
+def test_a_cte_that_outgrows_memory_keeps_the_types_of_its_texts(up):
+    """A coordinator with --memory=512 keeps results of up to 8 MiB in memory."""
+    cluster = with_sales(up, "--coordinator-flag=--memory=512")
+    cluster.check(
+        """WITH drawn AS (SELECT id, random() AS r, amount, 's' AS sort FROM sales UNION ALL SELECT id, random(), amount, 'c' FROM sales)
+           SELECT COUNT(*) FROM drawn a JOIN drawn b ON a.id = b.id WHERE a.sort = 's' AND b.sort = 'c'"""
+    )
+
+
+def test_a_column_of_no_table_is_not_taken_for_its_namesake_in_a_subquery(up):
+    cluster = with_orders(up)
+    for condition in [
+        "id > ALL (SELECT id FROM orders WHERE id < 9)",
+        "id < ANY (SELECT id FROM orders)",
+        "id IN (SELECT id FROM orders WHERE id < 9)",
+        "id NOT IN (SELECT id FROM orders WHERE id < 9)",
+        "id > (SELECT MAX(id) - 9 AS id FROM orders WHERE kind = k)",
+    ]:
+        on_both_paths(cluster, f"SELECT COUNT(*) FROM (SELECT id + 1 AS id, kind AS k FROM orders) WHERE {condition}")

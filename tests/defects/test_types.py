@@ -66,6 +66,7 @@ def test_a_date_may_be_written_as_jdbc_does(up):
         db.execute("INSERT INTO t VALUES (%s, %s, %s)", [day] * 3)
         for condition in ["day = %s", "began = %s", "note = %s", "day IN (%s, '2020-01-01')", "day = CAST(%s AS DATE)"]:
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [day]).fetchall() == [(1,)], condition
+        assert db.execute("SELECT MAX(x)::VARCHAR FROM (VALUES (DATE '2020-01-01'), (%s)) v(x)", [day]).fetchall() == [("2026-04-01",)]
         assert db.execute("SELECT COUNT(*) FROM t WHERE day = %s", ["2026-04-01 23:00:00-05"]).fetchall() == [(1,)]
         with pytest.raises(psycopg.Error, match="TIMESTAMPTZ"):
             db.execute("SELECT COUNT(*) FROM t WHERE began = %s", ["2026-04-01 00:00:00-05"])
@@ -190,10 +191,36 @@ def test_planning_stops_at_the_users_time_limit(up):
     assert cores_in_use(cluster) < 0.3
 
 
-@pytest.mark.xfail
 def test_Q19_a_union_with_a_sum_has_duckdbs_places(up):
-    """DuckDB rounds a decimal to the places of a sum beside it, and here it keeps its own."""
-    check_unless_refused(with_orders(up), "SELECT SUM(price) FROM orders UNION ALL SELECT 0.125")
+    """DuckDB rounds a decimal to the places of a sum beside it."""
+    with_orders(up).check("SELECT SUM(price) FROM orders UNION ALL SELECT 0.125")
+
+
+def test_Q19_places_are_rounded_away_just_where_duckdb_does(up):
+    cluster = with_orders(up)
+    totals = "(SELECT kind, SUM(price) AS total, SUM(id) AS ids, MAX(price * 0.0137) AS fee FROM orders GROUP BY kind) t"
+    check_both_paths(
+        cluster,
+        f"SELECT LEAST(total, fee), COALESCE(fee, total), CASE WHEN kind = 1 THEN total ELSE fee END FROM {totals}",
+        f"SELECT LEAST(ids, fee), LEAST(fee * fee * fee * fee, fee * 1.5), LEAST(total, 0.125), COALESCE(total, 0.00) FROM {totals}",
+        f"SELECT kind FROM {totals} WHERE fee IN (SELECT SUM(price) FROM orders GROUP BY id)",
+        f"SELECT LEAST(fee, (SELECT SUM(price) FROM orders o WHERE o.kind = t.kind)) FROM {totals}",
+        "SELECT price * 0.0137 FROM orders UNION SELECT SUM(price) FROM orders",
+        "SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders UNION ALL SELECT SUM(price) FROM orders",
+        "SELECT LEAST(price * 0.0137, SUM(price) OVER ()) FROM orders",
+        "SELECT * FROM (VALUES (1::DECIMAL(38, 1)), (0.149)) v",
+    )
+    check_unless_refused(cluster, "SELECT 0.149 INTERSECT SELECT SUM(price) FROM orders WHERE id = 1")
+
+
+def test_a_sum_of_integers_is_told_from_a_decimal_beside_it(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT SUM(id) // 7, SUM(ROUND(price)) // 7, MAX(id::DECIMAL(10, 0)), 100000000000000000000 // 7 FROM orders",
+        "SELECT MEDIAN(a), MEDIAN(b) FROM (SELECT SUM(id % 5) AS a, SUM(ROUND(price)) AS b FROM orders GROUP BY kind)",
+        "SELECT CAST(weight AS HUGEINT), CAST(weight AS DECIMAL(38, 0)) FROM orders",
+        "WITH RECURSIVE r(n) AS (SELECT SUM(id) FROM orders UNION ALL SELECT n // 7 FROM r WHERE n > 5) SELECT * FROM r",
+    )
 
 
 def chained(body, count):
@@ -225,20 +252,42 @@ def test_what_could_be_planned_for_ever_is_refused(up):
         cluster.kill("coordinator-0")
 
 
-@pytest.mark.apart
-@pytest.mark.xfail(strict=False)
-def test_the_widest_select_stops_being_planned_at_its_timeout(up):
-    """DataFusion compares each column with all the others, and cannot be interrupted in that. A fast machine may be done in time."""
-    cluster = up("--workers 1 --copies 1")
-    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+def stops_at_its_timeout(cluster, sql, *codes):
     cluster.sql("ALTER USER reader SET statement_timeout = '1s'")
     try:
-        sql = "SELECT * FROM " + ", ".join(f"wide w{at}" for at in range(20))
-        assert code_of(cluster, sql, token=cluster.tokens["reader"]) == "timeout"
+        assert code_of(cluster, sql, token=cluster.tokens["reader"]) in codes
         time.sleep(1)
         assert cores_in_use(cluster) < 0.2
     finally:
         cluster.kill("coordinator-0")
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize(
+    "tables, codes", [(20, ["too_large"]), (5, ["timeout", "exact"])], ids=["beyond the limit", "at the limit"]
+)
+def test_the_widest_select_stops_being_planned_at_its_timeout(up, tables, codes):
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+    stops_at_its_timeout(cluster, "SELECT * FROM " + ", ".join(f"wide w{at}" for at in range(tables)), *codes)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(strict=False)
+def test_a_select_of_the_widest_table_stops_being_planned_at_its_timeout(up):
+    """DataFusion compares each column with all the others, and cannot be interrupted in that. A fast machine may be done in time."""
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(10_000)))
+    stops_at_its_timeout(cluster, "SELECT * FROM wide", "timeout")
+
+
+def test_a_star_counts_the_columns_of_just_the_tables_that_it_names(up):
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+    tables = " CROSS JOIN ".join(f"wide w{at}" for at in range(6))
+    cluster.check(f"SELECT w1.*, w2.* FROM {tables}")
+    for columns in ["*", ", ".join(f"w{at}.*" for at in range(6))]:
+        assert code_of(cluster, f"SELECT {columns} FROM ({tables})") == "too_large"
 
 
 def test_a_date_may_be_moved_by_centuries(up):
@@ -259,7 +308,65 @@ def test_the_filter_of_a_load_does_not_compute_with_an_infinite_date(up):
     assert cluster.sql("SELECT id FROM later ORDER BY id") == [[1], [2]]
 
 
-@pytest.mark.xfail
 def test_a_bare_text_in_values_takes_the_type_of_a_date_beside_it(up):
-    """It is refused, and needs a cast."""
-    with_orders(up).check("SELECT * FROM (VALUES (DATE '2026-01-01'), ('2026-01-02')) t")
+    cluster = with_orders(up)
+    cluster.check("SELECT * FROM (VALUES (DATE '2026-01-01'), ('2026-01-02')) t")
+    cluster.check("SELECT * FROM (VALUES (TIMESTAMP '9999-01-01 10:00:00', true, 1), ('9999-01-02', 'false', '2')) t")
+
+
+def test_no_text_in_values_is_taken_for_a_later_number(up):
+    cluster = with_orders(up)
+    zips = "SELECT * FROM (VALUES ('01234'), (90210)) v"
+    assert code_of(cluster, zips) == code_of(cluster, f"INSERT INTO orders (state) {zips}") == "bad_sql"
+
+
+def test_no_offset_is_dropped_from_a_text_beside_a_timestamp(up):
+    cluster = up(FLAGS)
+    cluster.both("CREATE TABLE t (x TIMESTAMPTZ)")
+    cluster.both("INSERT INTO t VALUES (TIMESTAMPTZ '2026-01-02 10:30:00-05'), (NULL)")
+    for form in [
+        "SELECT epoch(COALESCE(x, {})) FROM t",
+        "SELECT epoch(LEAST(x, {})) FROM t",
+        "SELECT epoch(NULLIF(x, {})) FROM t",
+        "SELECT epoch(CASE WHEN x IS NULL THEN {} ELSE x END) FROM t",
+        "SELECT CASE x WHEN {} THEN 1 END FROM t",
+        "SELECT {} IN (x) FROM t",
+        "SELECT {} BETWEEN x AND x FROM t",
+        "SELECT COUNT(*) FROM t WHERE {} IN (SELECT x FROM t)",
+    ]:
+        check_unless_refused(cluster, form.format("'2026-01-02 10:30:00-05'"))
+        cluster.check(form.format("'2026-01-02 15:30:00+00'"))
+    zoned = "'2026-01-02 10:30:00-05'"
+    for write in [f"UPDATE t SET x = COALESCE(x, {zoned})", f"INSERT INTO t SELECT x FROM t UNION ALL SELECT {zoned}"]:
+        assert rows_or_refusal(cluster, write) is None, write
+    cluster.check("SELECT epoch(x) FROM t")
+
+
+def test_aggregates_may_differ_only_in_the_cast_of_a_constant(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT MAX(NULL::INT), MAX(NULL::DECIMAL), SUM(id * 2.5::INT), SUM(id * 2.5) FROM orders",
+        "SELECT id * 2.5::INT, id * 2.5, SUM(2.5::INT) OVER (), SUM(2.5) OVER () FROM orders GROUP BY 1, 2",
+    )
+
+
+def test_trunc_keeps_every_digit_of_an_integer(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT trunc(9007199254740993 + id), trunc(9007199254740993 + id, -1), trunc(kind)::VARCHAR FROM orders",
+        "SELECT trunc(price, -1)::VARCHAR, trunc(price * 1.111, 2::INT)::VARCHAR, round(price * 1.111, 1 + 1)::VARCHAR FROM orders",
+    )
+
+
+def test_a_percentile_over_a_range_of_dates_counts_days(up):
+    with_orders(up).check("SELECT id, MEDIAN(id) OVER (ORDER BY day RANGE 2 PRECEDING) FROM orders")
+
+
+def test_the_xor_of_a_frame_of_nulls_is_null(up):
+    with_orders(up).check("SELECT id, BIT_XOR(kind) OVER (ORDER BY id ROWS CURRENT ROW) FROM orders")
+
+
+def test_a_test_after_is_distinct_from_is_of_the_whole(up):
+    cluster = with_orders(up)
+    for test in ["IS NULL", "IS NOT TRUE AND id > 9", "IS DISTINCT FROM (id > 9) IS FALSE OR id < 3"]:
+        cluster.check(f"SELECT id, (kind > 3) IS DISTINCT FROM (kind > 1) {test} FROM orders")

@@ -84,7 +84,7 @@ pub fn explained(error: DataFusionError) -> Error {
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))
 }
 
-fn as_promised(rows: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
+pub fn as_promised(rows: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let columns = rows.columns().iter().zip(schema.fields());
     let columns = columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));

@@ -138,7 +138,8 @@ impl Steps {
         let rows = match up_to(self.network.most_bytes, &mut rest).await? {
             (batches, true) => Batches::new(schema, batches),
             (first, false) => {
-                Batches::on_disk(&spooled(first, rest, schema, &self.disk).await?, self.planner.batch_rows())
+                let rows = spooled(first, rest, schema.clone(), &self.disk).await?;
+                Batches::on_disk(schema, &rows, self.planner.batch_rows())
             }
         };
         self.members.vouch().await?;

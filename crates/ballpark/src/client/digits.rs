@@ -5,6 +5,9 @@
 //! stated: 74.9312 between 74.1203 and 75.7421 is shown as `74.9 ± 0.9`. However narrow it is, no more is
 //! shown than six digits or two decimals, whichever is finer.
 
+/// From here on, a number is written with an exponent.
+const LONGEST: f64 = 1e18;
+
 /// The value, and what follows it.
 pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, String) {
     match (low, high) {
@@ -26,7 +29,7 @@ pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, Str
 
 /// A double that is known exactly, to the ten digits that exact answers agree on.
 pub fn plain(value: f64) -> String {
-    let text = at_place(value, place(value, 10).min(0));
+    let text = at_place(value, place(value, 10).min(if value.abs() < LONGEST { 0 } else { i32::MAX }));
     if text.contains('.') && !text.contains('e') {
         text.trim_end_matches('0').trim_end_matches('.').into()
     } else {
@@ -56,8 +59,8 @@ fn leading_digit(value: f64) -> f64 {
 }
 
 fn at_place(value: f64, place: i32) -> String {
-    if value.abs() >= 1e18 || place < -15 {
-        return format!("{value:.*e}", (self::place(value, 1) - place).clamp(0, 9) as usize);
+    if value.abs() >= LONGEST || place < -15 {
+        return format!("{value:.*e}", (self::place(value, 1) - place).clamp(0, 16) as usize);
     }
     let unit = 10f64.powi(place);
     thousands(format!("{:.*}", (-place).max(0) as usize, (value / unit).round() * unit + 0.0))
@@ -79,6 +82,7 @@ mod tests {
         assert_eq!(text(31.456, None, None), "~31 ± ?");
         assert_eq!(text(7.25, Some(7.25), None), "≥ 7.25 ");
         assert_eq!(plain(1200.0), "1,200");
+        assert_eq!(plain(1.76722560062e18), "1.767225601e18");
     }
 
     proptest! {
@@ -89,6 +93,15 @@ mod tests {
             let slack = 1.0 + 1e-6;
             prop_assert!(shown - spread * slack <= value - below && value + above <= shown + spread * slack);
             prop_assert!(spread <= (1.5 * below.max(above)).max(0.02));
+        }
+
+        #[test]
+        fn so_it_does_for_a_number_of_any_size(mantissa in -10.0..10f64, power in -30..40, closeness in 1..13) {
+            let value = mantissa * 10f64.powi(power);
+            let margin = 1.7 * 10f64.powi(power - closeness);
+            let (shown, spread) = estimate(value, Some(value - margin), Some(value + margin));
+            let [shown, spread] = [shown, spread].map(|text| text.replace([',', '±', ' '], "").parse::<f64>().unwrap());
+            prop_assert!((shown - value).abs() + margin <= spread * 1.01, "{shown} ± {spread}");
         }
     }
 }

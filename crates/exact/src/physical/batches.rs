@@ -15,6 +15,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 
 use super::{Leaf, LeafExec};
+use crate::answer::as_promised;
 use crate::scan::compacted;
 
 pub type BatchesExec = LeafExec<Arc<Batches>>;
@@ -32,11 +33,12 @@ impl Batches {
         Self { schema, batches, is_on_disk: false, encoded: OnceLock::new() }
     }
 
-    pub fn on_disk(rows: &RecordBatch, batch_rows: usize) -> Self {
+    /// There every text is a view, whatever the `schema`, until it is read.
+    pub fn on_disk(schema: SchemaRef, rows: &RecordBatch, batch_rows: usize) -> Self {
         let count = rows.num_rows();
         let batches =
             (0..count).step_by(batch_rows).map(|first| rows.slice(first, batch_rows.min(count - first)));
-        Self { is_on_disk: true, ..Self::new(rows.schema(), batches.collect()) }
+        Self { is_on_disk: true, ..Self::new(schema, batches.collect()) }
     }
 
     /// Each batch gets a buffer of its own. DataFusion would count a shared one once for each.
@@ -99,8 +101,10 @@ impl Leaf for Arc<Batches> {
         schema: SchemaRef,
         _: Arc<TaskContext>,
     ) -> datafusion::common::Result<SendableRecordBatchStream> {
-        let is_on_disk = self.is_on_disk;
-        let own = move |batch| if is_on_disk { copied(&batch) } else { Ok(batch) };
+        let (is_on_disk, promised) = (self.is_on_disk, self.schema.clone());
+        let own = move |batch| {
+            if is_on_disk { Ok(as_promised(&copied(&batch)?, promised.clone())?) } else { Ok(batch) }
+        };
         let batches = futures::stream::iter(self.batches.clone().into_iter().map(own));
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))
     }

@@ -15,10 +15,9 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::casts::{as_written, convert, ignore_offset, unify_union};
-use super::hugeint::Sources;
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
-use super::{Kernel, Lengthening, Spelling, TIMESTAMP, digits, infinity, quicken};
+use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infinity, quicken};
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
@@ -31,22 +30,19 @@ const OF_DOUBLES: [&str; 22] = [
 const MOST_SPELLED_OUT: usize = 64;
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let sources = Sources::of(&plan)?;
-    adapt_steps(plan, sources).data().and_then(infinity::guard).and_then(with_short_lists)
+    adapt_steps(plan).data().and_then(infinity::guard).and_then(with_short_lists)
 }
 
 /// From the leaves up, since a type may change on the way.
-fn adapt_steps(plan: LogicalPlan, sources: Sources) -> Result<Transformed<LogicalPlan>> {
+fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     plan.transform_up(|node| {
         if let LogicalPlan::Union(union) = node {
             return unify_union(union).map(Transformed::yes);
         }
         let adapter = Adapter::over(&node.inputs());
-        let adapted =
-            |expr: Expr| expr.transform_up(|expr| adapter.adapt(expr, sources).map(Transformed::yes));
+        let adapted = |expr: Expr| expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes));
         let names = NamePreserver::new(&node);
-        let node =
-            node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?, sources))?.data;
+        let node = node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?))?.data;
         if let LogicalPlan::Values(Values { values, .. }) = node {
             let row = |row: Vec<Expr>| row.into_iter().map(|cell| adapted(as_written(cell)).data()).collect();
             return adapter
@@ -91,9 +87,9 @@ impl Adapter {
         subquery.transform_up(|step| step.map_expressions(|expr| expr.transform_up(retype))).data()
     }
 
-    fn adapt(&self, mut expr: Expr, sources: Sources) -> Result<Expr> {
+    fn adapt(&self, mut expr: Expr) -> Result<Expr> {
         ballpark_memory::carry_on()?;
-        if let Some((Kernel::Labelled, [value, _])) = Kernel::called_by(&expr) {
+        if let Some((Kernel::Labelled, [value, _]) | (Kernel::Untyped, [value])) = Kernel::called_by(&expr) {
             return Ok(value.clone());
         }
         if let Some((Kernel::Summand, [value])) = Kernel::called_by(&expr) {
@@ -119,10 +115,7 @@ impl Adapter {
         refusals::check(&expr, self)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
         {
-            let mut of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);
-            if of == EXACT_SUM && sources.is_decimal()? {
-                of = DataType::Float64;
-            }
+            let of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);
             if of.is_floating() {
                 return Ok(cast(left.clone(), of.clone()) / cast(right.clone(), of));
             }
@@ -174,20 +167,22 @@ impl Adapter {
             Expr::AggregateFunction(call) if call.func.name() == "quantile_cont" => {
                 // Its last digit is rounded in one way for decimals of up to 18 digits, and in another beyond.
                 let value = &mut call.params.args[0];
-                self.prepare_to_interpolate(value, sources)?;
+                self.prepare_to_interpolate(value);
                 if let (DataType::Decimal128(19.., scale), Some((digits @ ..=18, _))) =
                     (self.type_of(value), self.digits(value))
                 {
                     convert(value, &DataType::Decimal128(digits as u8, scale));
                 }
             }
-            Expr::WindowFunction(call) if call.fun.name() == "quantile_cont" => {
-                self.prepare_to_interpolate(&mut call.params.args[0], sources)?
-            }
             Expr::AggregateFunction(call) if call.func.name() == "string_agg" && !call.params.distinct => {
                 call.params.args.iter_mut().for_each(|part| self.write(part))
             }
-            Expr::WindowFunction(call) => self.count_days(&mut call.params),
+            Expr::WindowFunction(call) => {
+                if call.fun.name() == "quantile_cont" {
+                    self.prepare_to_interpolate(&mut call.params.args[0]);
+                }
+                self.count_days(&mut call.params)
+            }
             Expr::Between(between) => {
                 self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
             }
@@ -210,17 +205,12 @@ impl Adapter {
                 }
             }
             Expr::Case(case) => {
-                let values = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
-                refusals::check_choice(values.map(Box::as_ref), self)?;
                 let (tests, values): (Vec<_>, Vec<_>) =
                     case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
                 self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
                 self.unify_branches(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
             }
-            Expr::Cast(Cast { expr: value, field }) => {
-                self.prepare_for_hugeint(value, field.data_type(), sources)?;
-                self.prepare_for_cast(value, field.data_type())
-            }
+            Expr::Cast(Cast { expr: value, field }) => self.prepare_for_cast(value, field.data_type()),
             Expr::TryCast(TryCast { expr: value, field }) => {
                 if self.type_of(value).is_string()
                     && let Some(kernel) = Kernel::reading(field.data_type())
@@ -229,7 +219,6 @@ impl Adapter {
                     return Ok(kernel.of(vec![std::mem::take(value)]));
                 }
                 self.prepare_to_try(value, field.data_type());
-                self.prepare_for_hugeint(value, field.data_type(), sources)?;
                 if *field.data_type() == EXACT_SUM && self.type_of(value).is_string() {
                     **value = Spelling::ForHugeint.of(std::mem::take(value));
                 }
@@ -245,17 +234,20 @@ impl Adapter {
                 )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
-                ("nullif", args) => self.unify(args.iter_mut().collect()),
-                ("coalesce" | "greatest" | "least", args) => {
-                    refusals::check_choice(args.iter(), self)?;
-                    self.unify(args.iter_mut().collect())
-                }
+                ("nullif" | "coalesce" | "greatest" | "least", args) => self.unify(args.iter_mut().collect()),
                 ("round", [value, _]) if self.type_of(value).is_floating() => {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
                 }
                 // The type of the result follows the places only while they are a literal that needs no cast.
-                ("round", [_, Expr::Literal(places @ ScalarValue::Int64(_), _)]) => {
-                    *places = places.cast_to(&DataType::Int32)?
+                ("round", [_, places]) if let Some(kept) = constant(places) => {
+                    *places = lit(ScalarValue::from(kept).cast_to(&DataType::Int32)?)
+                }
+                // DataFusion would go by way of a double.
+                ("trunc", [value, places @ ..]) if self.type_of(value).is_integer() => {
+                    let of = self.type_of(value);
+                    convert(value, &DataType::Decimal128(20, 0));
+                    places.iter_mut().for_each(|places| convert(places, &DataType::Int64));
+                    convert(&mut expr, &of)
                 }
                 ("text_for_instant" | "text_for_column", [time]) if !self.type_of(time).is_string() => {
                     return Ok(time.clone());
@@ -270,11 +262,12 @@ impl Adapter {
                     convert(value, &DataType::Decimal128((digits + 1).min(38), places));
                     convert(&mut expr, &DataType::Decimal128(digits.min(37), 0))
                 }
-                ("trunc", [value, Expr::Literal(ScalarValue::Int64(Some(kept @ 0..38)), _)])
+                ("trunc", [value, kept])
                     if let DataType::Decimal128(digits, places) = self.type_of(value)
-                        && (*kept as i8) < places =>
+                        && let Some(kept) = constant(kept).map(|it| it.max(0))
+                        && kept < places.into() =>
                 {
-                    let to = DataType::Decimal128(digits.min(37), *kept as i8);
+                    let to = DataType::Decimal128(digits.min(37), kept as i8);
                     convert(&mut expr, &to)
                 }
                 ("to_timestamp", [seconds]) if self.type_of(seconds).is_floating() => {
@@ -340,23 +333,11 @@ impl Adapter {
         }
     }
 
-    /// Between two sums of integers there are fractions, as between any two integers.
-    fn prepare_to_interpolate(&self, value: &mut Expr, sources: Sources) -> Result<()> {
+    /// With 38 digits it would pass for a HUGEINT.
+    fn prepare_to_interpolate(&self, value: &mut Expr) {
         if self.type_of(value) == EXACT_SUM {
-            convert(
-                value,
-                &if sources.is_decimal()? { DataType::Decimal128(37, 0) } else { DataType::Float64 },
-            );
+            convert(value, &DataType::Decimal128(37, 0));
         }
-        Ok(())
-    }
-
-    /// A float is rounded to a HUGEINT as to any integer.
-    fn prepare_for_hugeint(&self, value: &mut Expr, to: &DataType, sources: Sources) -> Result<()> {
-        if *to == EXACT_SUM && self.type_of(value).is_floating() && !sources.is_decimal()? {
-            Kernel::Nearest.apply(value);
-        }
-        Ok(())
     }
 
     /// In a RANGE over dates, DataFusion would take a bare number for months.
@@ -411,6 +392,20 @@ impl Adapter {
         };
         let operand = |expr: &Expr| expr.clone().cast_to(common, &self.0).ok();
         Some(kernel.of(vec![operand(left)?, operand(right)?]))
+    }
+}
+
+/// A whole number that is written out, perhaps with a cast or as a sum.
+pub(super) fn constant(expr: &Expr) -> Option<i64> {
+    match (expr, Kernel::called_by(expr), arithmetic(expr)) {
+        (Expr::Cast(cast), ..) if cast.field.data_type().is_integer() => constant(&cast.expr),
+        (_, Some((Kernel::Labelled, [value, _])), _) => constant(value),
+        (.., Some((a, Operator::Plus, b))) => constant(a)?.checked_add(constant(b)?),
+        (.., Some((a, Operator::Minus, b))) => constant(a)?.checked_sub(constant(b)?),
+        (Expr::Literal(value, _), ..) if value.data_type().is_integer() => {
+            value.cast_to(&DataType::Int64).ok()?.try_into().ok()
+        }
+        _ => None,
     }
 }
 

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::adapt::Adapter;
 use super::refusals::text_of;
-use super::spelling::has_offset;
+use super::spelling::{has_offset, has_zone};
 use super::{Kernel, Spelling, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
 
@@ -47,6 +47,15 @@ impl Adapter {
             DataType::Interval(_) if matches!(from, DataType::Duration(_)) => Kernel::InDays.apply(value),
             _ => {}
         }
+    }
+
+    /// For a cast that the query does not write. Whether the offset of a text counts beside a timestamp depends on
+    /// whether that was a TIMESTAMPTZ, which is no longer known, so it may have none.
+    fn prepare_to_yield(&self, value: &mut Expr, to: &DataType) {
+        if *to == TIMESTAMP && self.type_of(value).is_string() && text_of(value).is_none_or(has_zone) {
+            respell(value, Spelling::ForColumn);
+        }
+        self.prepare_for_cast(value, to);
     }
 
     /// A cast fails on a spelling that Arrow does not know, but a TRY_CAST would take it for no number.
@@ -111,7 +120,7 @@ impl Adapter {
         let time =
             [TIMESTAMP, DataType::Date32].into_iter().find(|it| of.is_string() && neighbours.contains(it));
         if let Some(stronger) = time.or_else(|| stronger(of, neighbours)) {
-            self.prepare_for_cast(operand, &stronger);
+            self.prepare_to_yield(operand, &stronger);
             convert(operand, &stronger)
         } else if matches!(of, DataType::Duration(_))
             && neighbours.iter().any(|it| matches!(it, DataType::Interval(_)))
@@ -140,6 +149,14 @@ impl Adapter {
     /// Gives each column of VALUES one type. DataFusion has done so already, by its own rules and before any cell was adapted.
     pub fn unify_cells(&self, mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
         for at in 0..rows.first().map_or(0, Vec::len) {
+            let mut cells = rows.iter().map(|row| &row[at]).filter(|cell| !self.type_of(cell).is_null());
+            // DuckDB refuses it too. As a number, '01234' would lose its zero.
+            if cells.next().and_then(text_of).is_some() && cells.any(|cell| self.type_of(cell).is_numeric()) {
+                return plan_err!(
+                    "column {} of VALUES begins with a text, and has a number; cast one of them",
+                    at + 1
+                );
+            }
             self.unify_branches(rows.iter_mut().map(|row| &mut row[at]).collect());
         }
         LogicalPlanBuilder::values(rows)?.build()
@@ -176,7 +193,7 @@ pub fn unify_union(union: Union) -> Result<LogicalPlan> {
         let adapter = Adapter::over(&[&input]);
         let columns = input.schema().iter().zip(&types).map(|((table, field), to)| {
             let mut column = Expr::from((table, field));
-            adapter.prepare_for_cast(&mut column, to);
+            adapter.prepare_to_yield(&mut column, to);
             cast(column, to.clone()).alias_qualified(table.cloned(), field.name())
         });
         Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?).into())

@@ -37,6 +37,8 @@ pub enum Kernel {
     Nearest,
     /// Its first argument, which DataFusion cannot see through. The second only shows in its name.
     Labelled,
+    /// A text in VALUES, which has no type until `adapt` has given it that of its column.
+    Untyped,
     /// A float to so many places, by its true value: the double nearest to 5.05 is under it, and rounds down.
     Round,
     /// `date_trunc`, and `CAST(timestamp AS DATE)`. Only [`quicken`] puts these in.
@@ -71,7 +73,7 @@ pub enum Kernel {
 }
 
 impl Kernel {
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -81,6 +83,7 @@ impl Kernel {
         Self::Mean,
         Self::Nearest,
         Self::Labelled,
+        Self::Untyped,
         Self::Round,
         Self::Truncate,
         Self::Date,
@@ -200,6 +203,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Mean => "mean_of",
             Self::Nearest => "nearest",
             Self::Labelled => "labelled",
+            Self::Untyped => "untyped",
             Self::Round => "round_float",
             Self::Truncate => "truncate_time",
             Self::Date => "date_of",
@@ -249,6 +253,7 @@ impl ScalarUDFImpl for Kernel {
             ) => of.clone(),
             (Self::Truncate | Self::TryTimestamp | Self::EndlessTimestamp, _) => TIMESTAMP,
             (Self::Single | Self::TrySingle, _) => DataType::Float32,
+            (Self::Untyped, _) => DataType::Null,
             (Self::Length, _) => DataType::Int64,
             (Self::InDays, _) => DataType::Interval(IntervalUnit::MonthDayNano),
             (Self::Date | Self::TryDate | Self::EndlessDate, _) => DataType::Date32,
@@ -276,7 +281,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Finite => return Ok(infinity::finite(arrays()?.swap_remove(0))?.into()),
             Self::EndlessDate => return Ok(infinity::dates(&arrays()?[0]).into()),
             Self::EndlessTimestamp => return Ok(infinity::timestamps(&arrays()?[0])?.into()),
-            Self::Divide => return internal_err!("a division was not adapted"),
+            Self::Divide | Self::Untyped => return internal_err!("{} was not adapted", self.name()),
             Self::Double => return Ok(floats::doubles(&arrays()?[0]).into()),
             Self::Seconds => return Ok(calendar::seconds(&arrays()?[0])?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),

@@ -169,25 +169,6 @@ fn misses_offset(frame: &WindowFrame, key: &DataType) -> bool {
     frame.units == WindowFrameUnits::Range && (is_missed(&frame.start_bound) || is_missed(&frame.end_bound))
 }
 
-/// Of values one of which is chosen. Beside a decimal of 38 digits, DuckDB rounds the others to its places.
-pub fn check_choice<'a>(values: impl Iterator<Item = &'a Expr> + Clone, adapter: &Adapter) -> Result<()> {
-    let places = |value: &Expr| match adapter.type_of(value) {
-        DataType::Decimal128(38, places @ 1..) => Some(places),
-        _ => None,
-    };
-    let Some(kept) = values.clone().filter_map(places).min() else { return Ok(()) };
-    let is_finer = |value: &Expr| match value.as_literal() {
-        Some(&ScalarValue::Decimal128(Some(digits), _, places)) if places > kept => {
-            digits % 10i128.pow((places - kept) as u32) != 0
-        }
-        _ => false,
-    };
-    match values.into_iter().any(is_finer) {
-        true => not_impl_err!("this constant has more places than the sum beside it; cast the sum"),
-        false => Ok(()),
-    }
-}
-
 fn is_under_a_second(part: &str) -> bool {
     ["millis", "micro", "nano", "ms", "us"].iter().any(|unit| part.to_lowercase().starts_with(unit))
 }

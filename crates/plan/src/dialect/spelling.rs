@@ -24,7 +24,7 @@ pub enum Spelling {
     ForTime,
     /// The same in UTC, for a TIMESTAMPTZ.
     ForInstant,
-    /// A time that is to be stored. Whether its offset counts depends on whether the column was a TIMESTAMPTZ, which is no
+    /// A time that is to be stored, or stands beside a column. Whether its offset counts depends on whether the column was a TIMESTAMPTZ, which is no
     /// longer known, so it may have none.
     ForColumn,
     /// A number, unless only DuckDB's HUGEINT holds it.
@@ -70,7 +70,7 @@ impl Spelling {
             Self::ForInstant => text.into(),
             Self::ForColumn if has_zone(text) => {
                 let advice =
-                    "write TIMESTAMPTZ '..' to store a time in UTC, or TIMESTAMP '..' to drop its offset";
+                    "write TIMESTAMPTZ '..' for that time in UTC, or TIMESTAMP '..' to drop its offset";
                 return Err(unsupported(text, advice));
             }
             Self::ForHugeint if text.parse::<i128>().is_ok_and(|it| it.unsigned_abs() >= 10u128.pow(38)) => {

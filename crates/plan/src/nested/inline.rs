@@ -153,6 +153,8 @@ fn value_of(expr: &Expr, is_join: bool, answers: Answers) -> Result<Option<Expr>
                 _ => return exec_err!("the exact plan reports that"),
             }
         }
+        // Two that are written alike would be given one answer.
+        Expr::ScalarSubquery(it) if once::has(&it.subquery, once::is_volatile) => None,
         Expr::ScalarSubquery(it) => match Decorrelated::of(&it.subquery) {
             Some(Decorrelated { key, grouped, over_nothing }) => {
                 Some(case(&key, &answers(grouped)?, (0, 1), Some(over_nothing))?)

@@ -112,6 +112,7 @@ fn sizes(plan: &LogicalPlan) -> Result<Vec<Size>> {
 fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<Size>)]) -> Result<Size> {
     let held =
         |column| inputs.iter().find_map(|(schema, sizes)| Some(sizes[schema.maybe_index_of_column(column)?]));
+    ballpark_memory::carry_on()?;
     if let Some(size) = expr.try_as_col().and_then(held) {
         return Ok(size);
     }

@@ -210,10 +210,11 @@ fn precedes(first: &Expr, second: &Expr, if_equal: bool) -> Option<Expr> {
 }
 
 /// The parser takes all that follows `IS DISTINCT FROM` for its operand, and so reads `NOT a IS DISTINCT FROM b AND
-/// c` as `NOT (a IS DISTINCT FROM (b AND c))`. Called from the leaves up, this lifts each AND and OR to its place.
+/// c` as `NOT (a IS DISTINCT FROM (b AND c))`. Called from the leaves up, this lifts each AND, OR and IS to its place.
 /// Parentheses are nodes of the tree, so what the query itself groups is left alone.
 pub fn regroup(expr: &mut Expr) {
     use BinaryOperator::{And, Or};
+    let is_distinction = matches!(expr, Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..));
     let binds_tighter_than_and = !matches!(expr, Expr::BinaryOp { .. });
     let (Expr::IsDistinctFrom(_, last)
     | Expr::IsNotDistinctFrom(_, last)
@@ -222,13 +223,35 @@ pub fn regroup(expr: &mut Expr) {
     else {
         return;
     };
-    if let Expr::BinaryOp { left, op, right } = &**last
+    if is_distinction && tested(last).is_some() {
+        let mut test = (**last).clone();
+        if let Some(operand) = tested(&mut test) {
+            *last = operand.clone();
+            regroup(expr);
+            **operand = expr.clone();
+        }
+        *expr = test;
+    } else if let Expr::BinaryOp { left, op, right } = &**last
         && (*op == Or || *op == And && binds_tighter_than_and)
     {
         let (op, right) = (op.clone(), right.clone());
         *last = left.clone();
         regroup(expr);
         *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
+    }
+}
+
+/// What stands before the IS of a test.
+fn tested(test: &mut Expr) -> Option<&mut Box<Expr>> {
+    use Expr::{
+        IsDistinctFrom, IsFalse, IsNotDistinctFrom, IsNotFalse, IsNotNull, IsNotTrue, IsNotUnknown, IsNull,
+        IsTrue, IsUnknown,
+    };
+    match test {
+        IsNull(it) | IsNotNull(it) | IsTrue(it) | IsNotTrue(it) | IsFalse(it) | IsNotFalse(it)
+        | IsUnknown(it) | IsNotUnknown(it) => Some(it),
+        IsDistinctFrom(it, _) | IsNotDistinctFrom(it, _) => Some(it),
+        _ => None,
     }
 }
 

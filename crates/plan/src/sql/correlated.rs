@@ -12,7 +12,7 @@ use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery,
+    Aggregate, BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
 };
 use itertools::Itertools;
 
@@ -191,8 +191,12 @@ fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
 }
 
 /// What the conditions on the outer row take from the inner one: a whole side of an equality, or else columns.
+/// One that takes nothing has the key TRUE.
 fn keys_of(predicate: &Expr) -> Vec<Expr> {
     let keys = |condition: &Expr| {
+        if is_of_outer_row(condition) {
+            return vec![lit(true)];
+        }
         if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition
             && let Ok(side) = [left, right].into_iter().filter(|side| side.any_column_refs()).exactly_one()
             && !side.contains_outer()
@@ -209,6 +213,15 @@ fn keys_of(predicate: &Expr) -> Vec<Expr> {
         .collect()
 }
 
+fn is_of_outer_row(condition: &Expr) -> bool {
+    let varies = |part: &Expr| {
+        let is_subquery = matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
+            || matches!(part, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty());
+        Ok(is_subquery || part.is_volatile_node() || part.try_as_col().is_some())
+    };
+    condition.contains_outer() && matches!(condition.exists(varies), Ok(false))
+}
+
 fn with_named_keys(filter: Filter, count: &mut usize) -> Result<LogicalPlan> {
     let (keys, first) = (keys_of(&filter.predicate), *count);
     *count += keys.len();
@@ -217,7 +230,15 @@ fn with_named_keys(filter: Filter, count: &mut usize) -> Result<LogicalPlan> {
         Some(at) => Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name(at))))),
         None => Ok(Transformed::no(part)),
     };
-    let predicate = filter.predicate.transform_down(named).data()?;
+    // DataFusion lifts only an equality with a column out of an aggregate.
+    let conditions = split_conjunction_owned(filter.predicate).into_iter().map(|condition| {
+        match is_of_outer_row(&condition) {
+            true => Ok(named(lit(true))?.data.eq(condition)),
+            false if condition.contains_outer() => condition.transform_down(named).data(),
+            false => Ok(condition),
+        }
+    });
+    let predicate = conjunction(conditions.collect::<Result<Vec<_>>>()?).unwrap_or_default();
     let columns = filter.input.schema().columns().into_iter().map(Expr::Column);
     let columns = columns.chain(keys.iter().enumerate().map(|(at, key)| key.clone().alias(name(at))));
     let input = LogicalPlan::Projection(Projection::try_new(columns.collect(), filter.input)?);

@@ -20,7 +20,10 @@ pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
             join.right = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(join.right, keys, Vec::new())?));
         }
         // With nothing to match, one row says all. Every NOT IN under an OR asks so whether its subquery has any.
-        if asks_only_whether && join.on.is_empty() && join.filter.as_ref().is_none_or(|it| *it == lit(true)) {
+        let ignores_them = |test: &Expr| {
+            !test.is_volatile() && !test.column_refs().iter().any(|it| join.right.schema().has_column(it))
+        };
+        if asks_only_whether && join.on.is_empty() && join.filter.as_ref().is_none_or(ignores_them) {
             let first = Limit { skip: None, fetch: Some(lit(1i64).into()), input: join.right };
             join.right = Arc::new(LogicalPlan::Limit(first));
         }

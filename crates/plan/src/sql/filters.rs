@@ -65,7 +65,7 @@ fn subqueries(expr: &Expr) -> Vec<&Subquery> {
 }
 
 /// Those that its subqueries take from the row.
-fn outer_columns(expr: &Expr) -> Vec<&Column> {
+pub fn outer_columns(expr: &Expr) -> Vec<&Column> {
     let references = subqueries(expr).into_iter().flat_map(|it| &it.outer_ref_columns);
     references
         .filter_map(|it| if let Expr::OuterReferenceColumn(_, it) = it { Some(it) } else { None })

@@ -23,6 +23,7 @@ use datafusion::sql::sqlparser::ast;
 use super::Reference;
 use super::once::Ctes;
 use super::rules::{self, KeylessTables};
+use super::stars::Stars;
 use super::views::Expansions;
 use crate::dialect::{self, Coalesce, Dialect, Json, Kernel, Spelling};
 
@@ -56,7 +57,13 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
     scalars.extend(
-        [Kernel::Labelled.into(), Spelling::ForInstant.into(), Spelling::ForColumn.into()].map(Arc::new),
+        [
+            Kernel::Labelled.into(),
+            Kernel::Untyped.into(),
+            Spelling::ForInstant.into(),
+            Spelling::ForColumn.into(),
+        ]
+        .map(Arc::new),
     );
     scalars.push(Arc::new(Coalesce.into()));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
@@ -90,7 +97,9 @@ fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> Has
 
 pub struct Names<'a> {
     snapshot: Option<&'a Snapshot>,
-    tables: [Arc<dyn RelationPlanner>; 1],
+    tables: Arc<KeylessTables>,
+    /// The same, as DataFusion takes it.
+    planners: [Arc<dyn RelationPlanner>; 1],
     views: Expansions,
 }
 
@@ -100,11 +109,13 @@ impl<'a> Names<'a> {
     }
 
     pub fn within(snapshot: Option<&'a Snapshot>, views: Expansions) -> Self {
-        Self { snapshot, tables: [Arc::new(KeylessTables::default())], views }
+        let tables = Arc::new(KeylessTables::default());
+        Self { snapshot, planners: [tables.clone()], tables, views }
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
+        *self.tables.stars.lock() = Stars::of(&statement);
         let ctes = Ctes::of(&statement);
         ctes.label(self.views.write_out(self.planner().sql_statement_to_plan(statement)?)?)
     }
@@ -138,7 +149,7 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        &self.tables
+        &self.planners
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

@@ -26,6 +26,7 @@ mod query;
 mod rules;
 mod shorthand;
 mod simplify;
+mod stars;
 mod times;
 mod unknowns;
 mod unsupported;

@@ -197,7 +197,7 @@ fn stands_alone(plan: &LogicalPlan) -> bool {
         && needs_turn.is_ok_and(|end| end != TreeNodeRecursion::Stop)
 }
 
-fn is_volatile(step: &LogicalPlan) -> bool {
+pub fn is_volatile(step: &LogicalPlan) -> bool {
     let stop = |expr: &Expr| {
         Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };

@@ -11,6 +11,7 @@ use datafusion::common::{Column, Result, internal_err, not_impl_err, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Sort, WindowFunctionDefinition};
 
+use super::filters::outer_columns;
 use super::once;
 
 /// What becomes of the order in which a step gives its rows.
@@ -182,6 +183,6 @@ fn hidden_column(sort: &Sort) -> Option<&str> {
             })
     };
     let computed = sort.expr.iter().filter(|by| by.expr.try_as_col().is_none());
-    let mut names = computed.flat_map(|by| by.expr.column_refs());
+    let mut names = computed.flat_map(|by| by.expr.column_refs().into_iter().chain(outer_columns(&by.expr)));
     names.find(|name| name.relation.is_none() && hides(name)).map(|name| name.name.as_str())
 }

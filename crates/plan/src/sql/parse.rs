@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use itertools::Itertools;
 
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
@@ -17,6 +18,8 @@ use super::{clauses, errors, grouping, shorthand, times, unsupported, using};
 use crate::dialect::{CELL, within_limit};
 
 const MOST_DOUBLINGS: usize = 10;
+/// More casts of constants than this are rows or a list, which need no labels and would be slower with them.
+const MOST_LABELLED_CONSTANTS: usize = 500;
 const MOST_TABLES: usize = 64;
 /// One tuple may hold another, from a subquery, so their widths multiply.
 const MOST_TUPLE_FIELDS: usize = 4096;
@@ -47,7 +50,14 @@ pub fn query_as_written(sql: &str) -> Result<Box<Query>> {
 }
 
 pub fn prepared(mut statement: ast::Statement) -> Result<ast::Statement> {
-    match statement.visit(&mut Prepare::default()) {
+    let mut casts = 0;
+    let has_few_casts = ast::visit_expressions(&statement, |expr| {
+        casts += usize::from(matches!(expr, Expr::Cast { expr, .. } if matches!(**expr, Expr::Value(_))));
+        if casts > MOST_LABELLED_CONSTANTS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    match statement
+        .visit(&mut Prepare { labels_constants: has_few_casts.is_continue(), ..Prepare::default() })
+    {
         ControlFlow::Continue(()) => Ok(statement),
         ControlFlow::Break(error) => Err(error),
     }
@@ -103,6 +113,7 @@ fn part_sign(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item
 
 #[derive(Default)]
 struct Prepare {
+    labels_constants: bool,
     depth: usize,
     doublings: usize,
     tables: usize,
@@ -133,7 +144,7 @@ impl VisitorMut for Prepare {
         self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
         clauses::negate_base(expr);
-        shorthand::label_cast(expr);
+        shorthand::label_cast(expr, self.labels_constants);
         flow(unsupported::in_expr(expr))?;
         flow(shorthand::spell_out(expr))?;
         match expr {
@@ -199,11 +210,7 @@ impl VisitorMut for Prepare {
                         using::open_wildcard(select);
                         clauses::of_select(select);
                     } else if let SetExpr::Values(values) = other {
-                        let cells = values.rows.iter_mut().flat_map(|row| &mut row.content);
-                        for cell in cells.filter(|cell| !matches!(cell, Expr::Value(it) if !has_exponent(it)))
-                        {
-                            shorthand::label(cell, CELL.into());
-                        }
+                        label_cells(values);
                     }
                 }
             }
@@ -237,6 +244,25 @@ impl VisitorMut for Prepare {
             limits::MOST_BYTES,
             "bytes once its aliases and named windows are written out",
         )
+    }
+}
+
+fn label_cells(values: &mut ast::Values) {
+    let is_text = |cell: &Expr| shorthand::text_of(times::unnested(cell)).is_some();
+    let mut typed = HashSet::new();
+    for row in &values.rows {
+        let has_type = |cell: &Expr| {
+            !is_text(cell) && !matches!(times::unnested(cell), Expr::Value(it) if it.value == Value::Null)
+        };
+        typed.extend(row.content.iter().positions(has_type));
+    }
+    for (at, cell) in values.rows.iter_mut().flat_map(|row| row.content.iter_mut().enumerate()) {
+        // DataFusion finds no one type for a text and a date.
+        if is_text(cell) && typed.contains(&at) {
+            shorthand::call_on(cell, "untyped", None);
+        } else if !matches!(cell, Expr::Value(it) if !has_exponent(it)) {
+            shorthand::label(cell, CELL.into());
+        }
     }
 }
 

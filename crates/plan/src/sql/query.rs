@@ -157,7 +157,8 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     bulk::check(&plan)?;
     let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
-    let plan = correlated::admit(ahead::operands(plan)?)?;
+    let plan = dialect::mend_frames(ahead::operands(plan)?)?;
+    let plan = correlated::admit(dialect::follow_numbers(plan)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.
     bulk::check(&plan)?;

@@ -26,8 +26,10 @@ use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::null_keys::NullKeys;
+use super::stars::Stars;
 use super::{bulk, correlated, filters, simplify};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
@@ -166,6 +168,7 @@ pub struct KeylessTables {
     is_asking: AtomicBool,
     /// Of all the items so far.
     columns: AtomicUsize,
+    pub stars: Mutex<Stars>,
 }
 
 impl RelationPlanner for KeylessTables {
@@ -177,8 +180,10 @@ impl RelationPlanner for KeylessTables {
         if self.is_asking.fetch_not(Relaxed) {
             return Ok(RelationPlanning::Original(table.into()));
         }
+        let starred_by = self.stars.lock().select_of(&table);
         let plan = context.plan(table)?;
         let width = plan.schema().fields().len();
+        starred_by.map_or(Ok(()), |select| self.stars.lock().add(select, width))?;
         bulk::check_columns(self.columns.fetch_add(width, Relaxed) + width)?;
         let plan = without_keys(plan)?.data;
         Ok(RelationPlanning::Planned(PlannedRelation::new(plan, None).into()))

@@ -207,10 +207,14 @@ pub fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
 
 /// DataFusion leaves casts out of the names that it gives to expressions, and so takes `SUM(x)` and
 /// `SUM(CAST(x AS INTEGER))` for one column. A call that names the type tells them apart, and is then dropped.
-pub fn label_cast(expr: &mut Expr) {
+pub fn label_cast(expr: &mut Expr, of_constants: bool) {
+    let is_labelled = |value: &Expr| match value {
+        Expr::Value(it) => of_constants && !matches!(it.value, Value::Placeholder(_)),
+        _ => true,
+    };
     if let Expr::Cast { expr: value, data_type, .. } = expr
         // Only its label tells a HUGEINT from a decimal.
-        && (!matches!(**value, Expr::Value(_)) || data_type.to_string().eq_ignore_ascii_case("hugeint"))
+        && (is_labelled(value) || data_type.to_string().eq_ignore_ascii_case("hugeint"))
     {
         label(value, data_type.to_string());
     }

@@ -250,7 +250,7 @@ fn connected(left: Expr, op: Operator, right: Expr) -> Expr {
     match (truth(&left), truth(&right)) {
         (Some(value), _) => return if value == decides { left } else { right },
         (_, Some(value)) => return if value == decides { right } else { left },
-        _ if op == Operator::And => return left.and(right),
+        _ if op == Operator::And => return as_equality(&left, &right).unwrap_or_else(|| left.and(right)),
         _ => {}
     }
     if let (Some((value, first)), Some((other, second))) = (as_list(&left), as_list(&right))
@@ -266,6 +266,15 @@ fn connected(left: Expr, op: Operator, right: Expr) -> Expr {
         [Some(left), Some(right)] => keys.and(left.or(right)),
         _ => keys,
     }
+}
+
+/// A range of one value, which may be the key of a join.
+fn as_equality(first: &Expr, second: &Expr) -> Option<Expr> {
+    let (Expr::BinaryExpr(a), Expr::BinaryExpr(b)) = (first, second) else { return None };
+    let is_range =
+        matches!((a.op, b.op), (Operator::GtEq, Operator::LtEq) | (Operator::LtEq, Operator::GtEq));
+    (is_range && a.left == b.left && a.right == b.right && !first.is_volatile())
+        .then(|| (*a.left).clone().eq((*a.right).clone()))
 }
 
 /// A column, and the constants one of which it is said to equal.

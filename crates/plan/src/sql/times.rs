@@ -90,7 +90,7 @@ fn is_utc(zone: &Expr) -> bool {
     text_of(zone).is_some_and(|name| name.eq_ignore_ascii_case("utc"))
 }
 
-fn unnested(expr: &Expr) -> &Expr {
+pub fn unnested(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { unnested(inner) } else { expr }
 }
 

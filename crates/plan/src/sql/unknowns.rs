@@ -6,13 +6,14 @@
 //! cannot tell.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchemaRef, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit, when,
+    BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery, binary_expr, lit, when,
 };
+use itertools::Itertools;
 
 use crate::online::constants;
 
@@ -20,13 +21,36 @@ pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
         let is_condition = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
         let names = NamePreserver::new(&node);
+        let given = node.inputs().into_iter().map(|rows| rows.schema().clone()).collect_vec();
         node.map_expressions(|expr| {
             let name = names.save(&expr);
+            let expr = expr.transform_up(|part| without_namesake(part, &given)).data()?;
             let spelled = if is_condition { condition(expr, true) } else { value(expr) }?;
             Ok(Transformed::yes(name.restore(spelled)))
         })
     })
     .data()
+}
+
+/// A subquery that becomes a join, with another name for its column if one of the `given` that is of no table has the same.
+/// DataFusion would take either for the other.
+fn without_namesake(mut part: Expr, given: &[DFSchemaRef]) -> Result<Transformed<Expr>> {
+    let rows = match &mut part {
+        Expr::InSubquery(it) => &mut it.subquery.subquery,
+        Expr::SetComparison(it) => &mut it.subquery.subquery,
+        Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty() => &mut it.subquery,
+        _ => return Ok(Transformed::no(part)),
+    };
+    if let [column] = &rows.schema().columns()[..]
+        && given
+            .iter()
+            .flat_map(|it| it.iter())
+            .any(|(table, it)| table.is_none() && *it.name() == column.name)
+    {
+        let renamed = Expr::Column(column.clone()).alias("#inner");
+        *rows = LogicalPlan::Projection(Projection::try_new(vec![renamed], rows.clone())?).into();
+    }
+    Ok(Transformed::yes(part))
 }
 
 /// An expression whose NULL is as good as false. It `is_required` unless it lies under an OR.

@@ -86,7 +86,7 @@ impl VisitorMut for Qualify<'_> {
     }
 }
 
-fn name_of(table: &TableFactor) -> Option<&Ident> {
+pub fn name_of(table: &TableFactor) -> Option<&Ident> {
     match table {
         TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
             Some(&alias.name)

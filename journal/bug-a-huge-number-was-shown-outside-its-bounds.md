@@ -1,0 +1,13 @@
+# D32: the terminal showed a huge estimate outside its bounds
+
+**How it showed.** A mean of nanoseconds since 1970 was shown as `1.767225601e18 ± 170,000,000`, which did not hold the truth.
+
+**Cause.** From 10^18 on, the value was cut to ten digits, and the ± was not widened. The console cut it to sixteen.
+
+**Fix.** Both show as many digits as the ± needs, up to all that a double has.
+
+**Test.** `so_it_does_for_a_number_of_any_size` in `crates/ballpark/src/client/digits.rs`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# A RANGE that ends before its row missed some rows whose key is NULL
+
+**How it showed.** With `RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING`, 10,000 rows with no key had counts of their own batch and those before it, and not of all 10,000.
+
+**Cause.** DataFusion takes such a frame to need no later row. That of a row with no key is all the rows with none.
+
+**Fix.** Those rows take their value from the same call with a frame that ends at the current row, which waits for its peers (`dialect/frames.rs`).
+
+**Test.** `test_a_range_that_ends_before_its_row_has_all_the_rows_with_no_key` in `tests/defects/test_plans.py`.
+
+**Cost.** Each such call is computed twice.
+
+**Who tried to break it.** Nobody yet.

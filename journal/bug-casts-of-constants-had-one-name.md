@@ -1,0 +1,13 @@
+# Aggregates that differed in the cast of a constant were refused
+
+**How it showed.** `MAX(NULL::INT)` beside `MAX(NULL::DECIMAL)`, or `SUM(id * 2.5::INT)` beside `SUM(id * 2.5)`, failed with a duplicate name.
+
+**Cause.** DataFusion leaves casts out of its names. Ours are labelled for that reason, but those of constants were not.
+
+**Fix.** They are too, unless a statement has over 500 of them, as rows and long lists do.
+
+**Test.** `test_aggregates_may_differ_only_in_the_cast_of_a_constant` in `tests/defects/test_types.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,18 @@
+# H06: a very wide `SELECT *` was planned past its timeout
+
+**How it showed.** `SELECT *` over twenty tables of 500 columns kept a thread for 13 s after its timeout of 1 s.
+
+**Cause.** A profile shows DataFusion spelling out the name of each column of a select list again for each later one, in a search for UNNEST. That loop calls
+nothing of ours, so it cannot be interrupted.
+
+**Fix.** A `*` over several tables is held to the 2,500 columns of any other list, which take a sixteenth as long (`sql/stars.rs`). Our own count of a plan's size
+can be interrupted at each column. One case is left: a single table that was loaded with 10,000 columns. Refusing its `*` would keep its owner from reading it,
+and only a change to DataFusion would shorten the loop.
+
+**Test.** `test_the_widest_select_stops_being_planned_at_its_timeout` in `tests/defects/test_types.py`. It asked for `timeout` of the 10,000 columns, and now asks for
+`too_large` of those, and for a timeout or an answer of the widest that is let in. Both must leave the cores as idle, as soon, as before. The case that is left is
+`test_a_select_of_the_widest_table_stops_being_planned_at_its_timeout`, which is expected to fail.
+
+**Cost.** A `*` of between 2,500 and 10,000 columns from several tables is refused.
+
+**Who tried to break it.** Nobody yet.
