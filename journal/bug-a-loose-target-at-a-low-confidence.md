@@ -10,4 +10,4 @@
 
 **Cost.** A query with a low confidence and a loose target reads more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, stopped means near zero at confidences from 0.1 to 0.8, also in small steps. All were within three standard errors of what they stated. Quotients [were not](bug-gates-at-a-low-confidence.md), which is now fixed.

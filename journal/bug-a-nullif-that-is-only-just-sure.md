@@ -14,4 +14,8 @@ its estimate has strayed, so just those intervals were stated. I10 had moved tha
 
 The change to `answers.rs` was read by an engineer who did not write it, and is as strict: it asks for a wider interval at the gate, and for the old one further out.
 
-**Who tried to break it.** Nobody yet.
+**The changed test, judged by a third engineer.** The old case was wrong. It asked for the plain interval 2.6 half-widths from the threshold. For a normal estimate whose truth is 3.7 standard
+errors clear, that rule states an interval in 11.5% of runs and 78% of those hold; at 3 standard errors, 13% do. The new rule gives 99.7% for both, and 97.5% at 8. The new cases are
+as strict, being exact numbers at both ends of the widening. But they left the old input untested, so `> 39` is back beside them, with the interval that the rule gives there.
+
+**Who tried to break it.** A second engineer, who did not write it, tried 23 choices and curves of means from 1 to 10 standard errors from zero, plain and nested. The choices held at 95%, but [not at a low confidence](bug-gates-at-a-low-confidence.md), which is now fixed.

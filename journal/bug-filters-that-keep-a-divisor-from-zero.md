@@ -12,4 +12,4 @@ be NULL is not taken to hold.
 
 **Cost.** None. A guard that is still not understood, as for `ROUND(miles)` under `miles > 0`, leaves no interval, and not a wrong one.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 32 other guards and near misses. A filter on the optional side of a left join, and a negative zero, [broke it](bug-a-guard-on-an-optional-partner.md). Both are fixed.

@@ -5,10 +5,11 @@
 **Cause.** A load gave up its refresh after 4 s, and the leader's step took in only what was pending as it began.
 
 **Fix.** A load that finds the projection still behind, after one before it gave up, lets the leader finish and then brings its own refresh, within a minute.
-Later loads wait twice as long as the last refresh took.
+If that is in vain because the refresh is slow, and the leader does get on, the next waits four times as long, up to 64 minutes. Later loads wait twice as long as the last refresh took.
+A refresh that keeps failing or being overtaken gains no more time, and once a client gives up, loads wait only their usual seconds again.
 
-**Test.** `test_H32_*` in `tests/defects/test_liveness.py`.
+**Test.** `test_H32_*` in `tests/defects/test_liveness.py`, and for refreshes of minutes, `loads_come_to_wait_long_enough_for_a_slow_refresh_and_go_on_doing_so`.
 
-**Cost.** Under such a trickle each load takes as long as a refresh. A refresh that takes over a minute is still left to the leader, and lands only when the loads pause.
+**Cost.** Under such a trickle each load takes as long as a refresh. That may be minutes, and the load that catches up takes up to three times as long. Drop the projection if quick loads matter more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, stopped the workers for 95% of the time under a trickle of loads, so that the leader's steps took a minute. A load waited its minute in vain, so the longer waits above were added. With those, the next took 94 s and caught up, the one after kept up in 43 s, and the answer equalled DuckDB's. Nobody else has tried the longer waits.

@@ -10,4 +10,4 @@
 
 **Cost.** A nested query with a NULL that only all the data can confirm runs to the exact answer, as a plain one does.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked 15 other nested queries with a NULL that may yet be a value: under LAG, windows, CASE, GREATEST, outer joins and subqueries. None stopped on one.

@@ -11,4 +11,4 @@
 
 **Cost.** As for I02.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 16 other spellings of a test that a lane passes only by luck, plain and nested, with 100 to 600 seeds each. All covered 98% or more, and more than was stated at confidences of 0.3 and 0.5.

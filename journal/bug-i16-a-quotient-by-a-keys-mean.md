@@ -10,4 +10,4 @@
 
 **Cost.** Such a quotient has no interval if the range of the column includes zero.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 15 other functions of a key's mean or sum, of floats, integers and decimals, with and without a filter against zero. Each covered, or had no interval.

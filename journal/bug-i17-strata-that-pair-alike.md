@@ -12,4 +12,4 @@ inverse.
 
 **Cost.** A seed draws other rows than it did, so the protocol between nodes has a new number.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried three other tables of long keys in one partition, with values that repeat at powers of two. Of 500 first intervals on each, 499 or more held.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 12 other ways for two sums over different groups to cancel while a group is unseen: FILTER, CASE, subqueries, joins and UNION ALL. Every interval held.

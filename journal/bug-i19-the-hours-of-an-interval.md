@@ -10,4 +10,4 @@
 
 **Cost.** That sum has no interval. `delay // 60` has.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, summed the days, hours, minutes, seconds and years of differences, of computed intervals and of mixtures, with rare huge delays. Each covered, or had no interval.

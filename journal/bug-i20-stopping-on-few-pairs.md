@@ -14,4 +14,4 @@ rose from 89% to 95%.
 **Cost.** Wider first intervals under `max_step` with fewer than 32 partitions. The rounds that the engine chooses begin with 32
 pairs.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, stopped means, a median and a nested share in one partition, at a step of 1/128, with 300 or 400 seeds each. Over 99% held.

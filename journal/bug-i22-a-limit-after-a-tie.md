@@ -11,4 +11,4 @@ lead.
 
 **Cost.** None beyond that of [I02](bug-i02-winners-of-window-partitions.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, broke ties after 10 other kinds of first key, by OFFSET and `max_rows`, in an outer query and in ROW_NUMBER, over 100 equal lanes. All covered 97% or more.

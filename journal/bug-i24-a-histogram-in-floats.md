@@ -10,4 +10,4 @@
 
 **Cost.** A bucket takes twice the memory, and 8 more bytes on the wire. The protocol between nodes has a new number.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked for a 90th percentile that a common value only just reaches, alone and with 53 partners for each of a million rows. Every interval held. It was not tried on 16 million rows again.

@@ -12,4 +12,4 @@ A layout also says which tables it is of, and a worker refuses a task whose plan
 
 **Cost.** Sixteen bytes in each task.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, began a plain and a nested query while their projection was being built, resumed them once it was, and dropped it under them and their tokens. All equalled DuckDB. No client was cut off.

@@ -12,4 +12,4 @@ parcel's label now has a digest of how its rows were dealt, so other rows can ne
 
 **Cost.** A shuffling query builds its lookups again after a compaction, and does not share them with queries that do not shuffle. Senders hash the rows of hot keys once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, killed and paused a worker in a left shuffle and in a nested one, with a hot key above a partitioned lookup. All equalled DuckDB, and no workers disagreed.

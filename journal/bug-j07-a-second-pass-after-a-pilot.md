@@ -10,4 +10,4 @@
 
 **Cost.** Such a query keeps the order of joins that it had before its pilot, and reads its tables only once.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, dropped the sentinel under variances, products, CORR, a median, ROLLUP, a window, a subquery and a left join. All equalled DuckDB.

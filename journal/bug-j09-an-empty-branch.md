@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, paused half of 36 workers under a nested query, a median and a filter that leaves one row. Each waited, and then equalled DuckDB.

@@ -11,4 +11,4 @@ A change from one integer to another only has it built again.
 
 **Cost.** No format changes. A log with such a correction is now read as having dropped the projection. One that is stuck in an old checkpoint must be dropped by hand.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, made the key a date and a decimal, renamed a text into its place, replaced its table, and changed the type of a column that is no key. Each projection was dropped or built again.

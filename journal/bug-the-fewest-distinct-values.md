@@ -12,4 +12,4 @@ back to what it had been, and settled a test.
 
 **Cost.** Such counts have a higher upper end when they are picked.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, picked distinct counts by HAVING, RANK, a subquery and both orders, and took their MIN, MAX and AVG through expressions. Every interval held.

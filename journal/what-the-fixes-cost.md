@@ -16,5 +16,18 @@ Timed roughly, on a busy machine: exact-only queries take 17% to 45% more CPU, a
 
 **Estimates.** A reader gets none through a view that hides rows. A quotient whose divisor may change sign has no interval.
 
+**Intervals.** From `255d56e` to `490106c`. Slack is how many times wider they are than 95% needs, with events sharded by their own key: 10 million of them on two workers, and 100 runs of each query.
+The suites ran once and unseeded, and count an interval if it is within ±50% before the exact answer, so one that is near that may come and go.
+
+| | `255d56e` | `490106c` |
+|---|---|---|
+| Slack of the headline's 20 largest lanes | 1.34, at ±1.32% | 1.35, at ±1.25% |
+| Of its lanes 21 to 500 | 4.51 | 4.39 |
+| Of the median query | 1.12 | 1.13 |
+| TPC-H at scale 0.3, with an interval | 15 of 22 | 14: q16 had its first at 88% read |
+| TPC-DS at scale 0.5 | 42 of 99 | 39: q52, q58 and q89 have estimates, but none so narrow |
+
+Every cell of those Larkspur queries states an interval, before and after. At `490106c` TPC-DS q4 failed, where `255d56e` answered it.
+
 **Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 10,
 so an upgrade stops all nodes and starts them again. Resume tokens and console sessions from before it are refused.

@@ -1,11 +1,13 @@
 """Intervals that cover less than they state, answers that stop before they are usable, and fractions that are not true."""
 
 import collections
+import json
 import math
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Refused, assert_covers, eventually, holds
+from harness import Refused, assert_covers, assert_same, eventually, holds
 
 SMALL = "--workers 2 --copies 1 --layout fixed --worker-flag=--memory=2000 --coordinator-flag=--memory=2000"
 # A table of under a million rows goes straight to its exact answer.
@@ -488,6 +490,15 @@ def test_a_quotient_whose_divisor_is_only_just_known_covers(up):
     assert_honest(cluster, "SELECT 1 / AVG(margin) FROM shipments", 600)
 
 
+def test_a_quotient_whose_divisor_is_rarely_known_covers_when_it_is(up):
+    """It has then strayed so far that the curve is much steeper at the truth."""
+    cluster = up(SMALL)
+    error = 100 / math.sqrt(12) * math.sqrt(15 / 100000)  # A lane's standard error, with a sixteenth read.
+    margins = f"SELECT (i % 20)::INT AS lane, 100 * {uniform(1)} AS x {ROWS}"
+    cluster.load("shipments", f"SELECT lane, x - AVG(x) OVER (PARTITION BY lane) + {4.4 * error} AS margin FROM ({margins})")
+    assert_honest(cluster, "SELECT lane, 1 / AVG(margin) FROM shipments GROUP BY lane", 2000)
+
+
 def test_the_fewest_distinct_values_cover(up):
     """The upper end of a count of groups is a statistical bound, and the lowest of 200 such is too low."""
     cluster = up(SMALL)
@@ -522,6 +533,20 @@ def test_I12_a_loose_target_covers_at_a_low_confidence(up):
         assert_covers(sum(held), len(held), confidence=0.3)
 
 
+def test_intervals_behind_a_gate_cover_at_a_low_confidence(up):
+    """A narrow interval is "known to a quarter" on little evidence, and three times its width allows for little luck."""
+    cluster = up(SMALL)
+    error = 100 / math.sqrt(12) * math.sqrt(15 / 100000)  # A lane's standard error, with a sixteenth read.
+    margins = f"SELECT (i % 20)::INT AS lane, 100 * {uniform(1)} AS x {ROWS}"
+    cluster.load("shipments", f"SELECT lane, (x - AVG(x) OVER (PARTITION BY lane)) / {error} AS x FROM ({margins})")
+    for value in ("NULLIF(AVG(x + 3), 0)", "1 / AVG(x + 1)", "1 / AVG(x + 2)", "1 / AVG(x + 6)", "LN(AVG(x + 2))"):
+        for confidence in (0.3, 0.5):
+            sql = f"SELECT lane, {value} FROM shipments GROUP BY lane"
+            held = [held for _, held in verdicts(cluster, ask(cluster, sql, 60, confidence=confidence), sql)]
+            if held:
+                assert_covers(sum(held), len(held), confidence)
+
+
 def test_I13_other_filters_keep_a_divisor_from_zero(up):
     cluster = up(SMALL)
     miles = "CASE WHEN i = 777777 THEN 0 ELSE 100 + i % 900 END::INT"
@@ -550,7 +575,28 @@ def test_I13_other_filters_keep_a_divisor_from_zero(up):
     assert not is_bounded("CASE WHEN miles NOT IN (toll, 1, 2, 3, 4) THEN 0 ELSE revenue / miles END")
 
 
-@pytest.mark.xfail
+def test_I13_a_filter_on_a_partner_does_not_guard_the_rows_that_have_none(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT CASE WHEN i = 777777 THEN 8 ELSE i % 8 END::INT AS lane, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
+    cluster.load("lanes", "SELECT range::INT AS lane, CASE WHEN range < 8 THEN 500 ELSE 0 END::INT AS miles FROM range(9)")
+
+    def is_bounded(divisor, test):
+        sql = f"SELECT AVG(revenue / {divisor}) FROM shipments s LEFT JOIN lanes l ON l.lane = s.lane AND {test}"
+        return first_estimate(cluster, sql, seed=1)["rows"][0][0]["high"] is not None
+
+    for divisor in ("COALESCE(miles, 0)", "GREATEST(miles, 0)"):
+        assert not is_bounded(divisor, f"{divisor} > 0"), divisor
+    assert is_bounded("miles", "miles <> 0") and is_bounded("ABS(miles)", "miles <> 0")
+
+
+def test_I13_a_quotient_by_a_negative_zero_has_no_lower_bound(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT CASE WHEN i = 777777 THEN '-0.0'::DOUBLE ELSE 100 + i % 900 END AS km {ROWS}")
+    sql = "SELECT AVG(1 / km) FROM shipments"
+    assert cluster.duckdb.execute(sql).fetchall() == [(-math.inf,)]
+    assert all(update["rows"][0][0]["low"] is None for update in ask(cluster, sql, 5))
+
+
 def test_a_left_join_of_few_groups_does_not_stop_without_those_that_have_no_partner(up):
     """With under 20 groups all of them decide when the answer is usable, and no estimate has the idle lanes."""
     cluster = up(SMALL)
@@ -558,3 +604,134 @@ def test_a_left_join_of_few_groups_does_not_stop_without_those_that_have_no_part
     cluster.load("lanes", "SELECT range::INT AS lane FROM range(11)")
     sql = "SELECT l.lane, COUNT(s.revenue) FROM lanes l LEFT JOIN shipments s ON s.lane = l.lane GROUP BY l.lane"
     assert len(cluster.last(sql, until=0.1, seed=1)["rows"]) == 11
+
+
+def test_a_left_join_stops_only_where_no_group_without_a_partner_can_decide(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT (i % 8)::INT AS lane, (i % 30)::INT AS depot, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
+    cluster.load("lanes", "SELECT range::INT AS lane, 'lane ' || range AS name, (range // 4)::INT AS zone FROM range(11)")
+    cluster.load("busy", "SELECT range::INT AS lane, 'lane ' || range AS name FROM range(8)")
+    cluster.load("depots", "SELECT range::INT AS depot FROM range(40)")
+    cluster.load("docks", "SELECT LEAST(range, 30)::INT AS depot FROM range(200000)")
+    rows = "FROM lanes l LEFT JOIN shipments s ON s.lane = l.lane"
+    counts = f"SELECT l.lane, COUNT(s.revenue) AS n {rows} GROUP BY l.lane"
+    depots = "SELECT d.depot, COUNT(s.revenue) AS n FROM {} d LEFT JOIN shipments s ON s.depot = d.depot GROUP BY 1"
+    shares = f"SELECT lane, n / SUM(n) OVER () AS share FROM ({counts})"
+
+    def stops(sql, **fields):
+        return stop(cluster, sql, until=0.1, seed=1, **fields)
+
+    lacking = [
+        f"SELECT name, AVG(revenue) {rows} GROUP BY name",
+        f"SELECT s.lane, SUM(revenue) {rows} GROUP BY s.lane",
+        "SELECT l.lane, COUNT(revenue) FROM shipments s RIGHT JOIN lanes l ON s.lane = l.lane GROUP BY 1",
+        "SELECT l.lane, COUNT(revenue) FROM shipments s FULL JOIN lanes l ON s.lane = l.lane GROUP BY 1",
+        f"SELECT l.lane, COUNT(revenue) {rows} AND zone = 0 GROUP BY 1",
+        f"SELECT l.lane, SUM(COUNT(revenue)) OVER (ORDER BY l.lane) {rows} AND zone = 0 GROUP BY 1",
+        f"SELECT l.lane, COUNT(revenue) {rows} GROUP BY ROLLUP (1)",
+        f"SELECT l.lane, COALESCE(SUM(-revenue), 0) {rows} GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
+        f"{counts} HAVING COUNT(s.revenue) < 1000000",
+        f"{counts} ORDER BY n DESC LIMIT 10",
+        f"{counts} ORDER BY -n DESC LIMIT 3",
+        shares,
+        f"{shares} ORDER BY -n DESC LIMIT 3",
+        depots.format("docks"),
+    ]
+    assert [sql for sql in lacking if stops(sql)] == []
+    assert not stops(depots.format("depots"), largest=35)
+    whole = [
+        f"SELECT AVG(revenue) {rows}",
+        f"SELECT zone, AVG(revenue) {rows} WHERE zone < 2 GROUP BY zone",
+        "SELECT name, AVG(revenue) FROM busy l LEFT JOIN shipments s ON s.lane = l.lane GROUP BY name",
+        f"{counts} HAVING COUNT(s.revenue) > 0",
+        f"SELECT l.lane, AVG(revenue) {rows} GROUP BY 1 ORDER BY 2 LIMIT 3",
+        f"SELECT lane, n, SUM(n) OVER () FROM ({counts}) ORDER BY n DESC LIMIT 3",
+        depots.format("depots"),
+        f"SELECT depot, n / SUM(n) OVER () FROM ({depots.format('depots')})",
+    ]
+    assert [sql for sql in whole if not stops(sql)] == []
+    assert stops(counts, largest=5)
+    assert stops(counts, focus={"column": "lane", "values": ["1"]})
+
+
+def test_I15_the_fraction_of_an_index_lookup_is_true(up):
+    """It reads only what the sample's keys lead to, whether it fills a directory or, with too many values for one, seeks."""
+    cluster = up(SMALL)
+    cluster.load("events", f"SELECT i // 2 AS quote, {uniform(1)} AS revenue {ROWS}")
+    cluster.load("quotes", f"SELECT i AS quote, {uniform(2)} AS cost, (i % 9)::INT AS grade FROM range(1000000) AS rows(i)", "--shard-key quote")
+    fields = {"without": ["cached_lookups", "gathered_lookups", "shuffled_joins"], "seed": 1}
+    for column in ("cost", "grade"):
+        sql = f"SELECT AVG(revenue * {column}) FROM events e JOIN quotes q ON q.quote = e.quote"
+        assert any("index lookup" in line for (line,) in cluster.sql(f"EXPLAIN {sql}", **fields))
+        shown = [update["inputs"] for update in cluster.updates(sql, max_step=1 / 16, **fields)]
+        assert len(shown) > 10 and all(it["q"] == it["e"] for it in shown), shown
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("shape", ["shuffled", "lookup", "nested"])
+def test_a_round_that_was_read_before_an_outage_narrows_nothing_in_it(up, shape):
+    """A round is held up, by its coordinator or by a straggler, after a worker has done its part. When it goes on,
+    half of the partitions have been out of reach for long."""
+    cluster = up(SMALL)
+    cluster.load("events", f"SELECT (hash(i) % 4000)::INT AS lane, {uniform(1)} AS revenue FROM range(1000000) AS rows(i)")
+    cluster.load("quotes", f"SELECT (i % 4000)::INT AS lane, {uniform(2)} AS cost FROM range(400000) AS rows(i)")
+    sql = "SELECT AVG(GREATEST(revenue, cost)) AS mean FROM events e JOIN quotes q ON q.lane = e.lane"
+    if shape == "nested":
+        sql = f"SELECT mean / (SELECT AVG(revenue) FROM events) FROM ({sql})"
+    without = ["shuffled_joins"] if shape == "lookup" else ["cached_lookups", "gathered_lookups"]
+    assert any("shuffled" in line for (line,) in cluster.sql(f"EXPLAIN {sql}", without=without)) == (shape != "lookup")
+    (coordinator,) = [name for name in cluster.nodes if name.startswith("coordinator")]
+    late = "worker-0" if shape == "lookup" else coordinator
+
+    def follow(rounds):
+        for update in cluster.updates(sql, max_step=1 / 16, seed=1, without=without):
+            if update["rows"] and update["state"] != "exact":
+                rounds.setdefault(update["inputs"]["e"], time.monotonic())
+        return update["rows"]
+
+    for attempt in range(1 if shape == "lookup" else 2):
+        with ThreadPoolExecutor(1) as pool:
+            following = pool.submit(follow, rounds := {})
+            # Halfway through a round, so that no update is on its way to the client.
+            while not following.done():
+                times = list(rounds.values())
+                if len(times) > 1 + attempt and time.monotonic() > times[-1] + max(0.03, (times[-1] - times[-2]) / 2):
+                    break
+                time.sleep(0.002)
+            cluster.pause(late)
+            time.sleep(1)
+            cluster.pause("worker-1")
+            time.sleep(1.2)
+            before = len(rounds)
+            cluster.resume(late)
+            time.sleep(2)
+            during = len(rounds)
+            cluster.resume("worker-1")
+            assert_same(following.result(), cluster.duckdb.execute(sql).fetchall())
+        assert during == before, "a round was shown over a second into the outage"
+        assert len(rounds) == 15 or shape != "shuffled", "a round that is held back is shown later"
+
+
+@pytest.mark.parametrize("rows", ["events e", "events e JOIN quotes q ON q.quote = e.quote"])
+def test_a_new_focus_is_shown_while_a_round_is_held_up(up, rows):
+    """The last whole round is shown again, for the groups that matter now. Those that stay keep their bounds."""
+    cluster = up(SMALL)
+    cluster.load("events", f"SELECT FLOOR(100 * {uniform(2)} ** 2)::INT AS lane, i % 200000 AS quote, {uniform(1)} AS revenue {ROWS}")
+    cluster.load("quotes", "SELECT i % 200000 AS quote FROM range(600000) AS rows(i)")
+    sql = f"SELECT lane, COUNT(*), SUM(revenue) FROM {rows} GROUP BY lane"
+
+    def on(*lanes):
+        return {"column": "lane", "values": list(map(str, lanes))} if lanes else None
+
+    updates = cluster.updates(sql, max_rows=5, max_step=1 / 512, focus=on(58, 84), without=["cached_lookups", "gathered_lookups", "focus"])
+    next(update for update in updates if update["inputs"]["e"] > 0.01)
+    cluster.pause("worker-1")
+    before = next(update for update in updates if update["state"] == "waiting")
+    for lanes in [(), (70, 0), (58, 84)]:
+        cluster.http("PUT", f"/v1/query/{before['query_id']}/focus", json.dumps(on(*lanes)).encode())
+        since = time.monotonic()
+        now = next(update for update in updates if time.monotonic() > since + 1)
+        assert (now["state"], now["inputs"]) == ("waiting", before["inputs"])
+        assert {row[0] for row in now["rows"]} == {*lanes} | {row[0] for row in before["rows"][:5]}
+        assert now["rows"][:5] == before["rows"][:5]
+    assert (now["rows"], now["relative_error"]) == (before["rows"], before["relative_error"])

@@ -94,8 +94,6 @@ pub struct OnlinePlan {
     pub second_pass: Option<ExactPlan>,
     /// Present if each group lies within one value of the driver's shard key, and so may be read whole at once.
     pub key_of_a_group: Option<KeyOfAGroup>,
-    /// A left join is sampled as an inner one, so no estimate has the groups in which no row has a partner.
-    pub lacks_empty_groups: bool,
     pub expected: Expected,
     /// For each of the groups' keys, the values that it can have, if they can be counted.
     pub(crate) domains: Vec<Option<Domain>>,

@@ -117,6 +117,8 @@ fn no_interval_is_stated_where_the_shape_of_the_function_is_in_doubt() {
     assert_eq!(cell("CASE WHEN SUM(a) > 55 THEN SUM(a) END", &[(60.0, 8.0)]), [Some(60.0), None, None]);
     assert_eq!(cell("CASE WHEN SUM(a) > 45 THEN SUM(a) END", &[(60.0, 8.0)]), [Some(60.0), None, None]);
     assert_eq!(cell("CASE WHEN SUM(a) > 35 THEN SUM(a) END", &[(60.0, 10.0)]), [60.0, 30.0, 90.0].map(Some));
+    let just_sure = [60.0, 37.52381, 82.47619].map(Some);
+    assert_eq!(cell("CASE WHEN SUM(a) > 39 THEN SUM(a) END", &[(60.0, 8.0)]), just_sure);
     assert_eq!(cell("CASE WHEN SUM(a) > 19 THEN SUM(a) END", &[(60.0, 8.0)]), [60.0, 52.0, 68.0].map(Some));
     let either = "CASE WHEN SUM(a) > 45 THEN SUM(a) ELSE 40 END";
     assert_eq!(cell(either, &[(60.0, 8.0)]), [60.0, 40.0, 80.0].map(Some));

@@ -96,6 +96,8 @@ struct State {
     /// node must still be found out.
     in_doubt: bool,
     asked_about: Instant,
+    /// When the last request was sent that it has answered. The answer itself may have lain unread for long.
+    was_there: Option<Instant>,
 }
 
 impl Link {
@@ -123,6 +125,7 @@ impl Link {
                 tasks: HashSet::new(),
                 in_doubt: false,
                 asked_about: Instant::now(),
+                was_there: None,
             }),
             silent: AtomicBool::new(false),
             silent_ticks: watch::Sender::new(()),
@@ -143,6 +146,10 @@ impl Link {
         silent
     }
 
+    pub fn was_there_within(&self, lately: Duration) -> bool {
+        !self.silent.load(Relaxed) && self.state.lock().was_there.is_some_and(|then| then.elapsed() < lately)
+    }
+
     pub fn channel(&self) -> BoxCloneSyncChannel {
         self.state.lock().requests.get_or_insert_with(|| self.dial()).clone()
     }
@@ -153,7 +160,7 @@ impl Link {
         task: Option<Uuid>,
         reply: impl Future<Output = Result<T, Status>>,
     ) -> Result<T> {
-        let mut awaited = Awaited::new(self, task);
+        let (mut awaited, sent) = (Awaited::new(self, task), Instant::now());
         let patience = if task.is_some() { TERM } else { CALL_PATIENCE };
         let reply = tokio::select! {
             biased;
@@ -161,7 +168,7 @@ impl Link {
             () = self.unanswered_for(patience) => Err(Status::unavailable("it does not answer")),
         };
         awaited.answered = reply.is_ok();
-        self.set_silent(reply.is_err());
+        self.note_outcome(sent, reply.is_ok());
         reply.map_err(|status| self.failure(&status))
     }
 
@@ -185,6 +192,12 @@ impl Link {
         Error::transient(code, format!("cannot reach the node at {}: {why}", self.address))
     }
 
+    fn note_outcome(&self, sent: Instant, answered: bool) {
+        self.set_silent(!answered);
+        let mut state = self.state.lock();
+        state.was_there = state.was_there.max(answered.then_some(sent));
+    }
+
     fn set_silent(&self, silent: bool) {
         if self.silent.swap(silent, Relaxed) != silent {
             tracing::info!(address = self.address, "node {}", if silent { "fell silent" } else { "is back" });
@@ -202,10 +215,11 @@ impl Link {
             let mut next = Instant::now() + if self.silent.load(Relaxed) { TICK } else { PULSE_EVERY };
             loop {
                 tokio::time::sleep_until(next).await;
-                next = Instant::now() + PULSE_EVERY;
+                let sent = Instant::now();
+                next = sent + PULSE_EVERY;
                 let Some(renew) = self.due_pulse() else { break };
                 let answered = self.pulse(renew).await;
-                self.set_silent(!answered);
+                self.note_outcome(sent, answered);
                 if !answered {
                     self.hang_up();
                     self.silent_ticks.send_replace(());

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ballpark_error::Result;
 use datafusion_distributed::ChannelResolver;
@@ -67,6 +68,11 @@ impl Peers {
     /// probed until it answers. A node that was never asked anything is not silent.
     pub fn is_silent(&self, address: &str) -> bool {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.is_silent())
+    }
+
+    /// Whether the node has answered something that was sent to it no longer ago than this.
+    pub fn was_there_within(&self, address: &str, lately: Duration) -> bool {
+        self.0.links.lock().get(address).is_some_and(|watched| watched.link.was_there_within(lately))
     }
 
     pub fn traffic(&self) -> Traffic {

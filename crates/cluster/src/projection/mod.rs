@@ -26,6 +26,7 @@ use ballpark_storage::NO_ROOM;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
+use scopeguard::ScopeGuard;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{sleep, timeout};
 
@@ -45,6 +46,10 @@ const CARRIED_ROWS: u64 = 256 << 10;
 /// load cannot carry its refresh either. So a load waits a second for each so many rows of its table, within these limits.
 const ROWS_WORTH_A_SECOND: u64 = 25_000_000;
 const CARRIED_WITHIN_SECONDS: (u64, u64) = (4, 60);
+/// Loads that outrun a projection wait for longer: at first a minute, and so many times as long whenever that was in vain.
+const PATIENCE_GROWS: u32 = 4;
+const MOST_ATTEMPTS: u32 = 3;
+const LONGEST_REFRESH: Duration = Duration::from_secs(64 * 60);
 /// A step that has failed is tried again with half the rows, since it must fit between two faults.
 const MOST_HALVINGS: u32 = 4;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(60);
@@ -81,7 +86,18 @@ type Missed = HashMap<String, u64>;
 #[derive(Clone, Copy)]
 enum Pace {
     Took(Duration),
-    Missed,
+    /// It gave up after so long.
+    Missed(Duration),
+}
+
+impl Pace {
+    /// How long the next load waits, where it would `usual`ly. After a miss, only one that is outrunning a projection asks.
+    fn patience(self, usual: Duration) -> Duration {
+        match self {
+            Self::Took(last) => (2 * last).clamp(usual, LONGEST_REFRESH),
+            Self::Missed(after) => (PATIENCE_GROWS * after).clamp(LONGEST_WAIT, LONGEST_REFRESH),
+        }
+    }
 }
 
 /// The refreshes that go with a load. It must be kept until the load is committed.
@@ -90,6 +106,8 @@ pub(crate) struct Carried<'a> {
     pub refreshes: Vec<Refresh>,
     deliveries: Vec<Delivery<'a, Coordinator>>,
     unfinished: Missed,
+    /// How often they were begun.
+    attempts: u32,
     turn: Option<MutexGuard<'a, Missed>>,
 }
 
@@ -136,18 +154,20 @@ impl Coordinator {
             known.projections_of(&table.name).into_iter().map(|name| known.projections[&name].stored.rows());
         if let Some(rows) = rows.max() {
             let (least, most) = CARRIED_WITHIN_SECONDS;
-            let [usual, longest] =
-                [(rows / ROWS_WORTH_A_SECOND).clamp(least, most), most].map(Duration::from_secs);
+            let usual = Duration::from_secs((rows / ROWS_WORTH_A_SECOND).clamp(least, most));
             let pace = self.projections.paces.lock().get(&table.name).copied();
             // Where loads come faster than a refresh is made, only their waiting lets a projection ever be current.
             let is_outrun =
-                matches!(pace, Some(Pace::Missed)) && !behind_by_little(&known, &table.name).is_empty();
+                matches!(pace, Some(Pace::Missed(_))) && !behind_by_little(&known, &table.name).is_empty();
             let patience = match pace {
-                _ if is_outrun => longest,
-                Some(Pace::Took(last)) => (2 * last).clamp(usual, longest),
+                Some(pace) if is_outrun || matches!(pace, Pace::Took(_)) => pace.patience(usual),
                 _ => usual,
             };
-            let (began, carrying) = (Instant::now(), self.carry(&load, &table.name, is_outrun, &mut carried));
+            let for_leader = if is_outrun { patience / 2 } else { Duration::ZERO };
+            // A client that will not wait so long must get its load in when it tries again.
+            let given_up = scopeguard::guard((), |()| _ = self.projections.paces.lock().remove(&table.name));
+            let (began, carrying) =
+                (Instant::now(), self.carry(&load, &table.name, for_leader, &mut carried));
             let pace = match timeout(patience, carrying).await {
                 Ok(Ok(())) if carried.refreshes.is_empty() => pace,
                 Ok(Ok(())) => Some(Pace::Took(began.elapsed())),
@@ -158,9 +178,12 @@ impl Coordinator {
                 Err(_) => {
                     tracing::warn!(table.name, "a load is not waiting for its projections");
                     carried.turn.iter_mut().for_each(|missed| missed.extend(carried.unfinished.drain()));
-                    (patience < longest).then_some(Pace::Missed)
+                    // Time is no help to a refresh that keeps failing, or being overtaken.
+                    let was_slow = carried.attempts <= MOST_ATTEMPTS && patience < LONGEST_REFRESH;
+                    (patience < LONGEST_WAIT || was_slow).then_some(Pace::Missed(patience))
                 }
             };
+            ScopeGuard::into_inner(given_up);
             if carried.turn.is_some() {
                 let mut paces = self.projections.paces.lock();
                 paces.retain(|name, _| *name != table.name && known.tables.contains_key(name));
@@ -186,7 +209,7 @@ impl Coordinator {
         &'a self,
         load: &Change,
         table: &str,
-        is_outrun: bool,
+        for_leader: Duration,
         carried: &mut Carried<'a>,
     ) -> Result<()> {
         let missed = carried.turn.insert(self.projections.turn.lock().await);
@@ -194,14 +217,14 @@ impl Coordinator {
         let is_moving =
             |it: &Arc<Projection>| missed.get(&it.name).is_some_and(|&basis| basis != it.refreshed);
         let began = Instant::now();
-        while is_outrun
-            && began.elapsed() < LONGEST_WAIT / 2
+        while began.elapsed() < for_leader
             && behind_by_little(&self.catalog.known(), table).iter().any(is_moving)
         {
             sleep(LOOK_EVERY).await;
         }
         let mut now = self.catalog.latest().await?;
         loop {
+            carried.attempts += 1;
             let (then, most) = (now.after(load), CARRIED_ROWS * now.workers.len() as u64);
             missed.retain(|name, basis| now.projections.get(name).is_some_and(|it| it.refreshed == *basis));
             let behind = then.projections_of(table).into_iter().map(|name| &then.projections[&name]);
@@ -332,4 +355,21 @@ fn is_being_built(projection: &Projection, snapshot: &Snapshot) -> bool {
 
 fn restart(projection: &Projection, broken_join: Option<usize>) -> ProjectionChange {
     ProjectionChange::Restart { name: projection.name.clone(), id: projection.stored.id, broken_join }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A load that outruns a projection may have to wait for two of the leader's steps, and then for its own.
+    #[test]
+    fn loads_come_to_wait_long_enough_for_a_slow_refresh_and_go_on_doing_so() {
+        let usual = Duration::from_secs(CARRIED_WITHIN_SECONDS.0);
+        for (seconds, most_misses) in [(5, 0), (70, 1), (300, 2), (1200, 3)] {
+            let refresh = Duration::from_secs(seconds);
+            let waits = std::iter::successors(Some(usual), |&last| Some(Pace::Missed(last).patience(usual)));
+            assert_eq!(waits.skip(1).take(9).position(|wait| wait > 3 * refresh), Some(most_misses));
+            assert!(Pace::Took(refresh).patience(usual) > refresh);
+        }
+    }
 }

@@ -18,6 +18,7 @@ mod pilot;
 mod planner;
 mod projections;
 mod publisher;
+mod reach;
 mod registry;
 mod resume;
 mod ripple;

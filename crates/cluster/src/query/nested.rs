@@ -16,6 +16,7 @@ use ballpark_estimate::Width;
 use ballpark_execute::Contender;
 use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, OnlinePlan, Statement};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, select_all};
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
@@ -24,7 +25,8 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Admission;
 use super::analysis::Analysis;
 use super::online::USABLE;
-use super::publisher::{Feed, Publisher};
+use super::publisher::{Feed, Publisher, Round};
+use super::reach::Sources;
 use super::rounds::BEYOND_DOUBT;
 use super::route::Route;
 use super::run::{Ending, Run};
@@ -41,7 +43,7 @@ pub(super) struct Outer {
 struct Report {
     block: usize,
     /// Absent if it has only answered a subquery.
-    round: Option<(Found, oneshot::Sender<Option<Width>>)>,
+    round: Option<(Found, Sources, oneshot::Sender<Option<Width>>)>,
     progress: Update,
     is_background: bool,
     cpu: Duration,
@@ -54,7 +56,7 @@ impl Run {
         &mut self,
         answer: &mut Answer,
         contenders: &mut Vec<Contender>,
-        (fractions, cpu): (&[f64], Duration),
+        (fractions, sources, cpu): (&[f64], &Sources, Duration),
     ) {
         let (Some(Outer { block, reports }), Some(sampled)) = (&self.outer, answer.sampled.take()) else {
             return;
@@ -62,8 +64,8 @@ impl Run {
         let (mut progress, (verdict, reply)) = (self.publisher.latest().clone(), oneshot::channel());
         progress.inputs.iter_mut().zip(fractions).for_each(|(input, fraction)| input.1 = *fraction);
         progress.unreachable.clear();
-        let (round, is_background) =
-            (Some((Found::Sampled(sampled), verdict)), self.publisher.bookmark().is_background);
+        let round = Some((Found::Sampled(sampled), sources.clone(), verdict));
+        let is_background = self.publisher.bookmark().is_background;
         _ = reports.send(Report { block: *block, round, progress, is_background, cpu });
         answer.error = reply.await.ok().flatten();
         contenders.clear();
@@ -144,6 +146,8 @@ impl Run {
 #[derive(Default)]
 struct Standing {
     found: Option<Found>,
+    /// Of its last round, unless it needs no more.
+    sources: Option<Sources>,
     /// Present while it waits for the others.
     verdict: Option<oneshot::Sender<Option<Width>>>,
     /// For each of the block's inputs.
@@ -204,9 +208,10 @@ impl<'a> Nested<'a> {
                 Some((at, update)) = news.next() => self.note(at, &update),
                 Some(Report { block, round, progress, is_background, cpu }) = reports.recv() => {
                     self.blocks[block].cpu = cpu;
-                    if let Some((found, verdict)) = round {
+                    if let Some((found, sources, verdict)) = round {
                         let standing = &mut self.blocks[block];
                         (standing.found, standing.verdict, standing.is_background) = (Some(found), Some(verdict), is_background);
+                        standing.sources = Some(sources);
                     }
                     self.note(block, &progress);
                 }
@@ -217,6 +222,7 @@ impl<'a> Nested<'a> {
                     self.analysis.block(at, analysis);
                     let standing = &mut self.blocks[at];
                     (standing.found, standing.unreachable) = (Some(Found::Exact(rows)), Vec::new());
+                    standing.sources = None;
                     standing.fractions.fill(1.0);
                 }
             }
@@ -310,7 +316,14 @@ impl<'a> Nested<'a> {
         let error = answer.error;
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         let target = self.run.request.until.unwrap_or(USABLE);
-        self.run.publisher.round(None, &Route::even(1), &fractions, answer);
+        let round = Round { grain: None, route: Route::even(1), fractions, answer, refocus: None };
+        let (stops, peers) = (self.run.request.until.is_some_and(within), &self.run.coordinator.peers);
+        let sources = self.blocks.iter().filter_map(|block| block.sources.as_ref());
+        if !stops && join_all(sources.map(|it| it.are_in_reach(peers)).collect_vec()).await.contains(&false) {
+            self.run.publisher.hold(round);
+            return Ok(error);
+        }
+        self.run.publisher.round(round);
         self.run.publisher.note_priority(if within(BEYOND_DOUBT * target) {
             Priority::Background
         } else {
@@ -319,7 +332,7 @@ impl<'a> Nested<'a> {
         if within(USABLE) {
             self.run.note_usable(self.analysis);
         }
-        if !self.run.request.until.is_some_and(within) {
+        if !stops {
             self.run.publisher.publish();
         }
         Ok(error)

@@ -8,17 +8,20 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_execute::{Contender, Extent, Stop, Totals, disagreement};
-use ballpark_plan::{Answer, OnlinePlan, Source};
+use ballpark_plan::{Answer, Asked, OnlinePlan, Source};
 use ballpark_storage::PartitionId;
 use uuid::Uuid;
 
 use super::analysis::Analysis;
 use super::costs::{Capacity, GUESSED_COST, Spent};
 use super::pacing::likely_need;
+use super::publisher::Round;
+use super::reach::Sources;
 use super::resume::Grain;
 use super::ripple::Ripple;
 use super::rounds::{Question, Rounds, Step};
 use super::run::{Ending, Run};
+use super::steer::{Estimation, Refocus};
 use super::update::Technique;
 use super::waiting::Layouts;
 use crate::pool::Priority;
@@ -42,6 +45,8 @@ pub(super) struct Online<'a> {
     pub harvest: Harvest,
     pub supplies: Arc<Supplies>,
     pub layouts: Layouts,
+    /// Of the last stages that read rounds.
+    pub sources: Sources,
     /// For each input, the rows of its segments, and how many of those have been read.
     pub rows: Vec<u64>,
     read: Vec<u64>,
@@ -75,6 +80,7 @@ impl<'a> Online<'a> {
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
             layouts: Layouts::default(),
+            sources: Sources::new(),
             read: vec![0; rows.len()],
             ripple: None,
             priority: if bookmark.is_background { Priority::Background } else { run.urgent },
@@ -141,8 +147,10 @@ impl<'a> Online<'a> {
     /// Returns whether the client has been given an answer that is within its target. If it asked to stop there, the
     /// update is left for the query's ending to publish.
     async fn estimate(&mut self) -> Result<bool> {
-        let (mut answer, mut contenders) = self.answer(self.rounds.done.clone()).await?;
-        self.run.consult_outer(&mut answer, &mut contenders, (&self.fractions(), self.analysis.cpu())).await;
+        let asked = self.run.asked();
+        let (mut answer, mut contenders, refocus) = self.answer_for_now(asked).await?;
+        let progress = (&self.fractions()[..], &self.sources, self.analysis.cpu());
+        self.run.consult_outer(&mut answer, &mut contenders, progress).await;
         let (error, fractions) = (answer.error, self.fractions());
         tracing::debug!(done = ?self.rounds.done, ?error, "estimated");
         self.analysis.estimated(error, fractions[self.plan.recipe.rows.driver()]);
@@ -157,17 +165,25 @@ impl<'a> Online<'a> {
             self.rounds.wanted = ripple.temper(self, self.rounds.wanted.clone());
         }
 
-        let grain = Grain::of(&self.plan.recipe, self.rounds.sampling.grain);
-        if !self.run.publisher.round(Some(grain), &self.rounds.route, &fractions, answer) {
+        let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
+        let grain = Some(Grain::of(&self.plan.recipe, self.rounds.sampling.grain));
+        let round = Round { grain, route: self.rounds.route.clone(), fractions, answer, refocus };
+        // A query that stops here needs no more partitions, and a block's are looked after by its outer query.
+        let stops = self.run.request.until.is_some_and(within);
+        if !stops && self.run.outer.is_none() && !self.sources.are_in_reach(&self.run.coordinator.peers).await
+        {
+            self.run.publisher.hold(round);
+            return Ok(false);
+        }
+        if !self.run.publisher.round(round) {
             return Ok(false);
         }
         self.run.publisher.note_priority(self.priority);
         self.run.publisher.note_progress(self.rounds.progress());
-        let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         if within(USABLE) {
             self.run.note_usable(self.analysis);
         }
-        if !self.run.request.until.is_some_and(within) {
+        if !stops {
             self.run.publisher.publish();
         }
         Ok(within(self.run.request.until.unwrap_or(USABLE)))
@@ -194,6 +210,7 @@ impl<'a> Online<'a> {
     /// Has the workers read a round from each extent to the next.
     async fn read_stage(&mut self, path: Vec<Extent>) -> Result<Effort> {
         let (sampling, rounds, began) = (self.rounds.sampling, path.len() - 1, Instant::now());
+        self.sources = Sources::new();
         let (effort, cpu) = match self.ripple.take() {
             None => {
                 let cost = self.rounds.costs.of_a_stage(sampling, (&path[0], &path[rounds]));
@@ -281,16 +298,33 @@ impl<'a> Online<'a> {
         })
     }
 
-    async fn answer(&mut self, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
+    /// With it comes the means to show it for another focus.
+    async fn answer_for_now(&mut self, asked: Asked) -> Result<(Answer, Vec<Contender>, Option<Refocus>)> {
+        let (plan, sampling, extent) = (self.plan.clone(), self.rounds.sampling, self.rounds.done.clone());
+        let (answer, contenders) = self.answer(extent.clone(), asked.clone()).await?;
+        let can_be_focused = self.run.outer.is_none() && !plan.recipe.groups.is_empty();
+        let Some(totals) =
+            can_be_focused.then(|| self.harvest.copy_within(Refocus::MOST_BYTES)).transpose()?.flatten()
+        else {
+            return Ok((answer, contenders, None));
+        };
+        let rectangle = self.ripple.as_ref().map(Ripple::rectangle);
+        let estimation: Estimation = Arc::new(move |totals, asked, stop| match rectangle {
+            Some(it) => Ok(totals.answer_rectangle(&plan, (sampling, &extent, it), asked, stop)?.0),
+            None => Ok(totals.answer(&plan, (sampling, &extent), asked, stop)?.0),
+        });
+        Ok((answer, contenders, Some(Refocus::new(self.run, self.plan, totals, asked, estimation))))
+    }
+
+    async fn answer(&mut self, extent: Extent, asked: Asked) -> Result<(Answer, Vec<Contender>)> {
         match self.ripple.take() {
             Some(mut ripple) => {
-                let answer = ripple.answer(self, extent).await;
+                let answer = ripple.answer(self, extent, asked).await;
                 self.ripple = Some(ripple);
                 answer
             }
             None => {
                 let (plan, sampling) = (self.plan.clone(), self.rounds.sampling);
-                let asked = self.run.asked();
                 let answer = move |totals: &Totals, stop: Stop| {
                     totals.answer(&plan, (sampling, &extent), &asked, stop)
                 };
@@ -306,7 +340,8 @@ impl<'a> Online<'a> {
             if read != rows {
                 return Err(disagreement(format!("the rounds read {read} rows of {rows}")));
             }
-            return Ok(Ending::Exact(self.answer(Extent::even(self.rounds.sampling.pairs())).await?.0.rows));
+            let (all, asked) = (Extent::even(self.rounds.sampling.pairs()), self.run.asked());
+            return Ok(Ending::Exact(self.answer(all, asked).await?.0.rows));
         };
         self.run
             .publisher
@@ -325,6 +360,19 @@ impl<'a> Online<'a> {
     fn fractions(&self) -> Vec<f64> {
         let fraction = |(&read, &rows): (&u64, &u64)| if rows == 0 { 1.0 } else { read as f64 / rows as f64 };
         let mut fractions: Vec<f64> = self.read.iter().zip(&self.rows).map(fraction).collect();
+        // An index lookup reads only what its keys lead to, so it is as far as the sample that probes it.
+        let recipe = &self.plan.recipe;
+        for sampled in recipe.shuffled().map(|(_, right)| &right.rows).into_iter().chain([&recipe.rows]) {
+            let mut probed = sampled.lookups();
+            while let Some(lookup) = probed.pop().map(|at| &recipe.lookups[at]) {
+                if lookup.source == Source::Sought {
+                    let inputs =
+                        lookup.rows.aligned_inputs().into_iter().filter(|&input| self.rows[input] > 0);
+                    inputs.for_each(|input| fractions[input] = fractions[sampled.driver()]);
+                    probed.extend(lookup.rows.lookups());
+                }
+            }
+        }
         // A partner in a projection is as far as that is, unless the plan before this one had read more of it.
         let shown = &self.run.publisher.bookmark().fractions;
         for &(partner, projection) in &self.plan.absorbed {

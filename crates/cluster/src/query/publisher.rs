@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
 use ballpark_estimate::Width;
-use ballpark_plan::Answer;
+use ballpark_plan::{Answer, Interest};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use super::resume::{Bookmark, Grain};
 use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
+use super::steer::Refocus;
 use super::{QueryRequest, State, Update};
 use crate::pool::Priority;
 
@@ -49,8 +50,23 @@ pub(super) struct Publisher {
     age_at_start: Duration,
     published: Instant,
     shows_estimates: bool,
+    /// Rounds that are whole, and go out with the next one.
+    held: Vec<Round>,
     updates: broadcast::Sender<Update>,
     latest: Arc<Mutex<Update>>,
+    refocus: LatestRefocus,
+}
+
+/// With the answer that it stands behind.
+type LatestRefocus = Arc<Mutex<Option<(Arc<Answer>, Arc<Refocus>)>>>;
+
+/// What a whole round has to show.
+pub(super) struct Round {
+    pub grain: Option<Grain>,
+    pub route: Route,
+    pub fractions: Vec<f64>,
+    pub answer: Answer,
+    pub refocus: Option<Refocus>,
 }
 
 /// The client's end.
@@ -59,6 +75,9 @@ pub(super) struct Feed {
     pub latest: Arc<Mutex<Update>>,
     pub began: Instant,
     cancellation: CancellationToken,
+    refocus: LatestRefocus,
+    /// The last answer that was made again: the one that it stands for, and the focus that it shows.
+    refocused: Option<(Arc<Answer>, Option<Interest>, Arc<Answer>)>,
 }
 
 impl Publisher {
@@ -94,8 +113,15 @@ impl Publisher {
         };
         let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
         let latest = Arc::new(Mutex::new(next.clone()));
-        let feed =
-            Feed { updates: receiver, latest: latest.clone(), began, cancellation: Default::default() };
+        let (refocus, cancellation) = (LatestRefocus::default(), Default::default());
+        let feed = Feed {
+            updates: receiver,
+            latest: latest.clone(),
+            began,
+            cancellation,
+            refocus: refocus.clone(),
+            refocused: None,
+        };
         let (age_at_start, published, shows_estimates) =
             (bookmark.age().saturating_sub(began.elapsed()), began, true);
         let mut publisher = Self {
@@ -107,8 +133,10 @@ impl Publisher {
             age_at_start,
             published,
             shows_estimates,
+            held: Vec::new(),
             updates,
             latest,
+            refocus,
         };
         if publisher.bookmark.is_background {
             publisher.ticket.move_to(Class::Background);
@@ -183,24 +211,40 @@ impl Publisher {
         }
     }
 
+    /// Keeps a round from the client until there is another.
+    pub fn hold(&mut self, round: Round) {
+        self.held.push(round);
+    }
+
     /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
-    pub fn round(&mut self, grain: Option<Grain>, route: &Route, fractions: &[f64], answer: Answer) -> bool {
-        if !self.advance_to(fractions) {
+    pub fn round(&mut self, round: Round) -> bool {
+        for held in std::mem::take(&mut self.held) {
+            if self.take(held) {
+                self.publish();
+            }
+        }
+        self.take(round)
+    }
+
+    fn take(&mut self, Round { grain, route, fractions, answer, refocus }: Round) -> bool {
+        if !self.advance_to(&fractions) {
             return false;
         }
         self.next.notice.take_if(|notice| notice == REPLAYING);
         self.ticket.note_answer();
         self.bookmark.age_at_round = self.age_at_start + self.elapsed();
-        (self.bookmark.grain, self.bookmark.route) = (grain, route.clone());
+        (self.bookmark.grain, self.bookmark.route) = (grain, route);
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
             self.next.answer = Arc::new(answer);
+            *self.refocus.lock() = refocus.map(|refocus| (self.next.answer.clone(), Arc::new(refocus)));
         }
         true
     }
 
     /// The query is starting again, on another plan.
     pub fn forget_route(&mut self) {
+        self.held.clear();
         self.next.answer = self.latest.lock().answer.clone();
         (self.bookmark.grain, self.bookmark.route) = (None, Route::default());
         self.unreachable(Vec::new());
@@ -272,6 +316,22 @@ impl Feed {
         self.cancellation.clone()
     }
 
+    /// A published answer, for the focus that the query has now.
+    async fn in_focus(&mut self, published: &Arc<Answer>) -> Arc<Answer> {
+        self.refocused.take_if(|(of, ..)| !Arc::ptr_eq(of, published));
+        let latest = self.refocus.lock().clone().filter(|(of, _)| Arc::ptr_eq(of, published));
+        if let Some((_, refocus)) = latest {
+            let wanted = refocus.wanted();
+            if wanted != *self.refocused.as_ref().map_or(refocus.published_for(), |(_, shown, _)| shown)
+                && let Some(Ok(answer)) =
+                    self.cancellation.run_until_cancelled(refocus.answer(wanted.clone())).await
+            {
+                self.refocused = Some((published.clone(), wanted, Arc::new(answer)));
+            }
+        }
+        self.refocused.as_ref().map_or(published, |(.., answer)| answer).clone()
+    }
+
     /// `owned` lives until the last update has been taken, or the stream is dropped.
     pub fn into_stream(mut self, owned: impl Send + 'static) -> BoxStream<'static, Update> {
         let mut last = self.latest.lock().clone();
@@ -287,11 +347,17 @@ impl Feed {
                     },
                     () = tokio::time::sleep(HEARTBEAT) => {}
                 }
+                // A query has stopped for the focus that it had then.
+                let answer = match last.state {
+                    State::Stopped => last.answer.clone(),
+                    _ => self.in_focus(&last.answer).await,
+                };
                 (last.seq, last.elapsed) = (seq, self.began.elapsed());
                 if last.state.is_final() {
+                    last.answer = answer;
                     break;
                 }
-                yield last.clone();
+                yield Update { answer, ..last.clone() };
             }
             drop(owned);
             yield last;

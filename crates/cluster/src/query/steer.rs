@@ -1,12 +1,13 @@
 //! Changing which groups a running query reads for, through any coordinator.
 //!
-//! The change takes effect when the round under way is in. Unlike a cancel it need not get through, so it is
-//! tried once.
+//! The next line shows the change, and the reading follows when the round under way is in. Unlike a cancel it need not
+//! get through, so it is tried once.
 
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Interest, OnlinePlan};
+use ballpark_execute::{Partial, Stop, Totals};
+use ballpark_plan::{Answer, Asked, Interest, OnlinePlan};
 use ballpark_transport::{Request, Router};
 use futures::future::{join_all, ready};
 use parking_lot::Mutex;
@@ -14,10 +15,61 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::cancel::{PATIENCE, unknown_query};
+use super::run::Run;
 use super::statement::{Query, Reading};
+use crate::pool::{Pool, Priority};
 use crate::{Caller, Coordinator};
 
 pub(super) type SharedInterest = Arc<Mutex<Option<Interest>>>;
+
+/// Makes an answer of the totals of one round.
+pub(super) type Estimation = Arc<dyn Fn(&Totals, &Asked, Stop) -> Result<Answer> + Send + Sync>;
+
+/// A copy of the last round's totals, from which its answer is made again if the focus changes before the next is whole.
+/// The totals themselves hold part of that one by then.
+pub(super) struct Refocus {
+    totals: Partial,
+    estimation: Estimation,
+    plan: Arc<OnlinePlan>,
+    /// For the answer that was published.
+    asked: Asked,
+    interest: SharedInterest,
+    pool: Arc<Pool>,
+}
+
+impl Refocus {
+    /// Larger totals are not copied.
+    pub const MOST_BYTES: usize = 8 << 20;
+
+    pub fn new(
+        run: &Run,
+        plan: &Arc<OnlinePlan>,
+        totals: Partial,
+        asked: Asked,
+        estimation: Estimation,
+    ) -> Self {
+        let (interest, pool) = (run.interest.clone(), run.coordinator.queries.dispatcher.pool.clone());
+        Self { totals, estimation, plan: plan.clone(), asked, interest, pool }
+    }
+
+    pub fn published_for(&self) -> &Option<Interest> {
+        &self.asked.interest
+    }
+
+    pub fn wanted(&self) -> Option<Interest> {
+        self.interest.lock().clone()
+    }
+
+    pub async fn answer(self: Arc<Self>, interest: Option<Interest>) -> Result<Answer> {
+        let pool = self.pool.clone();
+        let answer = move || {
+            let (mut totals, stop) = (Totals::new(&self.plan.recipe)?, &|| Ok(()));
+            totals.merge(self.totals.clone(), stop)?;
+            (self.estimation)(&totals, &Asked { interest, ..self.asked.clone() }, stop)
+        };
+        pool.run(Priority::FIRST, answer).await
+    }
+}
 
 /// The registry's hold on one query's focus.
 #[derive(Default)]

@@ -72,6 +72,7 @@ impl Online<'_> {
         // A stage that waits out an outage gives its place up, so as not to hold up queries of other tables.
         let mut place = Some(self.queue(&mut stage).await);
         let mut layout = choose(self.layout(&stage, LAYOUT_LASTS).await?);
+        self.sources.add(&layout, &coordinator.peers);
         let dispatcher = &coordinator.queries.dispatcher;
         let mut fanout = Fanout::new(dispatcher, &self.supplies, stage.clone(), layout.clone());
         let (mut due, mut stranded) = (BTreeSet::from_iter(layout.partitions()), Vec::new());

@@ -163,6 +163,12 @@ impl Harvest {
         self.work(priority, |crop, stop| read(&crop.totals, stop)).await
     }
 
+    /// A copy of the totals, if they are so small. That is soon made, and does not queue for the pool.
+    pub fn copy_within(&self, bytes: usize) -> Result<Option<Partial>> {
+        let totals = &self.crop.lock().totals;
+        (totals.bytes() <= bytes).then(|| totals.to_partial()).transpose()
+    }
+
     /// What a merging node answers.
     pub(super) async fn into_output(self, stage: &Stage) -> Result<Output> {
         let Self { pool, crop } = self;

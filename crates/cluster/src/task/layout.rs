@@ -277,6 +277,11 @@ impl Layout {
         self.shares.values().flat_map(|share| &share.holders).map(|(address, _)| address).unique()
     }
 
+    /// Each holder of any segment, the lookups' too, once.
+    pub fn sources(&self) -> impl Iterator<Item = &str> {
+        self.lots().chain(&*self.lookups).flat_map(|lot| &lot.holders).map(String::as_str).unique()
+    }
+
     /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be
     /// asked for such a partition, and may have a cached copy, but more likely it waits in vain to fetch one.
     pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {

@@ -183,9 +183,7 @@ fn estimate(
     stop: Stop,
 ) -> Result<Answer> {
     let asked = Asked { confidence: for_few_pairs(asked.confidence, pairs), ..asked.clone() };
-    let mut answer = plan.finish.estimate(groups, sample, &asked, stop)?;
-    answer.error.take_if(|_| plan.lacks_empty_groups && plan.finish.may_pick_empty_groups());
-    Ok(answer)
+    plan.finish.estimate(groups, sample, &asked, stop)
 }
 
 fn contenders(answer: &Answer, values: &[Option<i64>], sample: &dyn Estimator) -> Option<Vec<Contender>> {

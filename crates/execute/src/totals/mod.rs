@@ -168,19 +168,34 @@ impl Totals {
         Ok(())
     }
 
-    pub fn into_partial(self) -> Result<Partial> {
-        let mut columns = self.keys.columns()?;
-        for total in &self.measures {
-            columns.push(total.values(self.groups())?);
-        }
+    pub fn to_partial(&self) -> Result<Partial> {
         Ok(Partial {
-            columns: pack(&columns, self.groups())?,
+            columns: self.packed()?,
+            counts: self.counts.clone(),
+            basis: self.basis.clone(),
+            spread: self.spread.clone(),
+            replicates: self.replicates.clone(),
+            distributions: self.distributions.clone(),
+        })
+    }
+
+    pub fn into_partial(self) -> Result<Partial> {
+        Ok(Partial {
+            columns: self.packed()?,
             counts: self.counts,
             basis: self.basis,
             spread: self.spread,
             replicates: self.replicates,
             distributions: self.distributions,
         })
+    }
+
+    fn packed(&self) -> Result<Bytes> {
+        let mut columns = self.keys.columns()?;
+        for total in &self.measures {
+            columns.push(total.values(self.groups())?);
+        }
+        pack(&columns, self.groups())
     }
 
     pub fn groups(&self) -> usize {

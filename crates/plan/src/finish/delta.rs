@@ -25,7 +25,7 @@ const ROUNDING: f64 = 1e-6;
 /// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
 /// an analyst stops just when it has.
 pub const SURE: f64 = 2.5;
-/// Those half-widths are of at least this confidence.
+/// Those half-widths, and those of every other gate, are of at least this confidence.
 const SURE_CONFIDENCE: f64 = 0.95;
 
 /// Whether there is a value in the exact answer, or a NULL.
@@ -254,7 +254,7 @@ impl Site<'_> {
 
     /// Whether its half-width is within this share of its size.
     fn is_within(&self, point: &Point, share: f64) -> bool {
-        self.half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
+        self.for_gates().half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
     }
 
     fn error(&self, point: &Point) -> f64 {
@@ -265,19 +265,27 @@ impl Site<'_> {
         self.for_sign(point).is_finite()
     }
 
-    /// How many times as wide an interval must be, that is stated only while this has a sure sign.
-    fn for_sign(&self, point: &Point) -> f64 {
+    /// For deciding whether there is an interval at all, and for the luck that this lets through. Neither is any less
+    /// because a low confidence was asked for.
+    fn for_gates(&self) -> Self {
         let Confidence { of_means, of_totals } = self.confidence;
         let confidence =
             Confidence { of_means: of_means.max(SURE_CONFIDENCE), of_totals: of_totals.max(SURE_CONFIDENCE) };
-        Site { confidence, ..*self }.for_nearness_to_zero(point, SURE.recip())
+        Site { confidence, ..*self }
+    }
+
+    /// How many times as wide an interval must be, that is stated only while this has a sure sign.
+    fn for_sign(&self, point: &Point) -> f64 {
+        self.for_nearness_to_zero(point, SURE.recip())
     }
 
     /// Makes its interval so many times as wide.
     fn widened(&self, point: Point, times: f64) -> Point {
         match times {
             ..=1.0 => point,
-            1.0..f64::INFINITY => Point { slack: point.slack + (times - 1.0) * self.error(&point), ..point },
+            1.0..f64::INFINITY => {
+                Point { slack: point.slack + (times - 1.0) * self.for_gates().error(&point), ..point }
+            }
             _ => point.trusted_if(false),
         }
     }
@@ -286,23 +294,30 @@ impl Site<'_> {
     /// Infinite unless the argument is known to this `share`. One that only just is may owe that to an estimate that
     /// strayed from zero, or to a variance that came out low. That doubt ends at half the share.
     fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
-        let (error, most) = (self.error(argument), share * argument.value.abs());
+        let (error, most) = (self.for_gates().error(argument), share * argument.value.abs());
         let narrowness = (2.0 * error / most - 1.0).max(0.0);
         if error <= most { 1.0 + FOR_NO_LEAD * narrowness } else { f64::INFINITY }
+    }
+
+    /// How far from an argument its curve must be followed: through its slack, and through the luck that it is allowed.
+    fn stretch(&self, argument: &Point, times: f64) -> f64 {
+        let is_doubted = 1.0 < times && times.is_finite();
+        argument.slack + if is_doubted { (times - 1.0) * self.for_gates().error(argument) } else { 0.0 }
     }
 
     /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The
     /// tangent falls short there, so it is the steepest `slope` within the slack that counts.
     fn curved(&self, point: Point, value: f64, slope: impl Fn(f64) -> f64, times: f64) -> Point {
-        let (x, slack) = (point.value, point.slack);
+        let (x, slack) = (point.value, self.stretch(&point, times));
         let steepening = [x - slack, x + slack].map(|end| (slope(end) / slope(x)).abs());
         self.widened(point.map(value, slope(x)), times * steepening.into_iter().fold(1.0, f64::max))
     }
 
     /// The same for a quotient.
     fn divided(&self, dividend: Point, divisor: Point, times: f64) -> Point {
-        let least = (divisor.value.abs() - divisor.slack).max(0.0);
-        let steepening = if divisor.slack == 0.0 { 1.0 } else { divisor.value.abs() / least };
+        let slack = self.stretch(&divisor, times);
+        let least = (divisor.value.abs() - slack).max(0.0);
+        let steepening = if slack == 0.0 { 1.0 } else { divisor.value.abs() / least };
         self.widened(dividend.apply(Operator::Divide, divisor), times * steepening)
     }
 
@@ -375,7 +390,7 @@ impl Site<'_> {
                     // It errs by no more than its argument does, but nobody knows which way.
                     Curve::Abs => Point { slack: self.error(&point), ..self.constant(x.abs()) },
                     Curve::Exp => {
-                        let trusted = self.error(&point) <= NEARLY_STRAIGHT;
+                        let trusted = self.for_gates().error(&point) <= NEARLY_STRAIGHT;
                         self.curved(point, x.exp(), f64::exp, 1.0).trusted_if(trusted)
                     }
                     Curve::Ln | Curve::Log10 => {

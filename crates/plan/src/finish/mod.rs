@@ -13,6 +13,7 @@ mod luck;
 mod order;
 pub(crate) mod outer;
 mod sampled;
+mod unmatched;
 mod view;
 
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub use interest::{Interest, Largest};
 use luck::{Criterion, Threshold};
 pub(crate) use sampled::MOST_GROUPS;
 pub use sampled::Sampled;
+pub(crate) use unmatched::Unmatched;
 use view::View;
 
 const MOST_CONTENDERS: usize = 64;
@@ -125,6 +127,8 @@ pub struct Finish {
     fetch: Option<usize>,
     outputs: Vec<Output>,
     schema: SchemaRef,
+    /// Present if a left join is sampled as an inner one.
+    pub(crate) unmatched: Option<Unmatched>,
 }
 
 #[derive(Clone, Debug)]
@@ -190,20 +194,13 @@ impl Finish {
             fetch: outline.fetch,
             outputs,
             schema,
+            unmatched: None,
         })
     }
 
     /// Why the totals cannot give the exact answer, if they cannot.
     pub(crate) fn needs_second_pass(&self) -> Option<&'static str> {
         self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
-    }
-
-    /// Whether a group with no rows to aggregate may be among those that a LIMIT leaves.
-    pub fn may_pick_empty_groups(&self) -> bool {
-        let puts_them_last = |(key, options): &(Scalar, SortOptions)| {
-            options.descending && !options.nulls_first && key.columns().iter().any(|&at| at >= self.keys)
-        };
-        self.is_cut() && !self.order.first().is_none_or(puts_them_last)
     }
 
     /// For each column of the answer, whether it is estimated until the end.
@@ -243,7 +240,13 @@ impl Finish {
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
         let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));
-        let (mut shown, mut largest) = self.choose(&view, estimator, returned, max_rows, largest.count())?;
+        let wanted = largest.count();
+        let (mut shown, mut largest) = self.choose(&view, estimator, &returned, max_rows, wanted)?;
+        let sizes = largest.iter().map(|&group| estimator.total(group as usize, 0));
+        // An analyst who names her groups wants none for their size.
+        let sizes = if met.is_none() { (wanted, sizes.take(wanted)) } else { (0, sizes.take(0)) };
+        let has_all = is_known && !self.may_lack_an_empty_group(&view, &returned, sizes)?;
+        let unnamed = shown.len();
         let rivals = match met {
             None => rivals(&view, estimator, &largest, confidence)?,
             Some(met) => {
@@ -253,7 +256,16 @@ impl Finish {
             }
         };
         let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
-        let confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
+        let mut confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
+        if unnamed < shown.len() {
+            // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway.
+            let anyway = &shown[..unnamed];
+            let theirs = luck::confidences(&view, estimator, anyway, (anyway, &passing), confidence)?;
+            for (confidence, group) in confidences[shown.len()..].iter_mut().zip(&largest) {
+                *confidence = anyway.iter().position(|it| it == group).map_or(*confidence, |at| theirs[at]);
+            }
+            confidences[..unnamed].copy_from_slice(&theirs);
+        }
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
@@ -281,7 +293,7 @@ impl Finish {
             columns.push(Arc::new(column(|cell| cell.value)));
             bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
         }
-        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| is_known);
+        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| has_all);
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
@@ -310,17 +322,17 @@ impl Finish {
         &self,
         view: &View,
         estimator: &dyn Estimator,
-        rows: Vec<u32>,
+        rows: &[u32],
         max_rows: usize,
         largest: usize,
     ) -> Result<(Vec<u32>, Vec<u32>)> {
         let size = |group| estimator.total(group, 0);
         let mut by_size =
-            view.largest(&rows, size, if self.order.is_empty() { max_rows.max(largest) } else { largest })?;
+            view.largest(rows, size, if self.order.is_empty() { max_rows.max(largest) } else { largest })?;
         let mut shown = match (self.order.is_empty(), self.is_cut()) {
             (true, _) => by_size.clone(),
-            (false, true) => rows,
-            (false, false) => self.ordered(view, rows, Some(max_rows))?,
+            (false, true) => rows.to_vec(),
+            (false, false) => self.ordered(view, rows.to_vec(), Some(max_rows))?,
         };
         shown.truncate(max_rows);
         by_size.truncate(largest);

@@ -8,7 +8,7 @@ use ballpark_estimate::{Estimator, Sample};
 use itertools::Itertools;
 
 use super::formula::Formula;
-use super::{Groups, Output, Stop, View};
+use super::{Groups, Output, Stop, Unmatched, View};
 use crate::online::Domain;
 use crate::{OnlinePlan, widen};
 
@@ -31,8 +31,8 @@ pub struct Sampled {
     pub(super) are_whole: bool,
     /// Some groups may be in the answer that no sample would ever meet.
     pub(super) may_lack_groups: bool,
-    /// Those in which no row has a partner are among them.
-    pub(super) lacks_empty_groups: bool,
+    /// Present if those in which no row has a partner may be among them.
+    pub(super) unmatched: Option<Unmatched>,
     /// How many have been read, over all partitions.
     pub(super) pairs: u32,
 }
@@ -65,7 +65,7 @@ impl Sampled {
             domains: plan.domains.clone(),
             are_whole: plan.key_of_a_group.is_some(),
             may_lack_groups: plan.second_pass.is_some(),
-            lacks_empty_groups: plan.lacks_empty_groups,
+            unmatched: finish.unmatched_beside(all.len()),
             pairs,
         })
     }

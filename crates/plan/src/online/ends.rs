@@ -11,10 +11,11 @@ use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::LongestText;
 use ballpark_estimate::Ends;
 use ballpark_storage::Span;
+use datafusion::common::Column;
 use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
-use super::scope::{Scope, branches, scale_of};
+use super::scope::{Scope, branches, is_strict, scale_of};
 use super::zeros::{is_a_floor, outcome_at_zero};
 use crate::dialect::{Kernel, arithmetic};
 
@@ -346,8 +347,11 @@ impl Reckoner<'_> {
         let (low, high) = self.ends(divisor);
         let nearest = self.least_size(divisor, (low, high));
         let most = nearest.max(low).max(-high).abs().recip();
+        let is_float = |column: &&Column| self.scope.type_of(&(*column).clone().into()).is_floating();
         match (low, high) {
             _ if low > 0.0 => (high.recip().min(most), most),
+            // A float's zero may be the negative one.
+            _ if most.is_infinite() && divisor.column_refs().iter().any(is_float) => UNBOUNDED,
             _ if low >= 0.0 => (0.0, most),
             _ => (-most, most),
         }
@@ -364,7 +368,10 @@ impl Reckoner<'_> {
 
     /// The tests that may bear on a value, each with whether it holds.
     fn tests_of(&self, value: &Expr) -> Vec<(&Expr, bool)> {
-        let own = self.scope.facts_of(self.scope.inputs_of(value)).flat_map(|facts| &facts.predicates);
+        // A row with no partner has passed none of the partner's tests, so they tell only of what is NULL there.
+        let tables = self.scope.facts_of(self.scope.inputs_of(value));
+        let own =
+            tables.filter(|facts| !facts.optional || is_strict(value)).flat_map(|facts| &facts.predicates);
         let stated = own.chain(&self.scope.joint_predicates).map(|test| (test, true));
         stated.chain(self.known.iter().map(|(test, holds)| (test, *holds))).collect()
     }

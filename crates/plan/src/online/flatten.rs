@@ -95,7 +95,7 @@ impl Block {
         self.predicates.extend(block.predicates.into_iter().chain(on));
     }
 
-    fn largest_rows(&self, scope: &Scope) -> f64 {
+    pub fn largest_rows(&self, scope: &Scope) -> f64 {
         self.tables.iter().map(|&input| scope.facts(input).table_rows()).fold(0.0, f64::max)
     }
 }

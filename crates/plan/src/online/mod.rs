@@ -52,6 +52,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
+use crate::finish::Unmatched;
 use crate::sql::Reference;
 use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
@@ -139,11 +140,16 @@ fn plan_knowing(
     }
     let (mut plan, _) = best?;
     if leaves_out.is_some() {
-        // In the inner join, the ranges of the partners narrow those of the rows that need none.
+        // In the inner join, the partners' ranges and the ON narrow those of the rows that need none. So they did in a pilot.
         let Query { mut block, groups, .. } = as_written;
+        scope.measured.clear();
         ranges::narrow(&mut block, &mut scope);
         plan.domains = groups.iter().map(|key| Domain::of(key, &scope)).collect();
-        plan.lacks_empty_groups = true;
+        let by_values = plan.domains.iter().map(|it| it.map_or(f64::INFINITY, |it| it.size().max(1.0)));
+        let keyed = scope.facts_of(groups.iter().fold(0, |inputs, key| inputs | scope.inputs_of(key)));
+        let by_rows = keyed.map(|facts| facts.table_rows().max(1.0) + f64::from(facts.optional));
+        let most_groups = by_values.product::<f64>().min(by_rows.product());
+        plan.finish.unmatched = Some(Unmatched { most_groups, most_rows: block.largest_rows(&scope) });
     }
     plan.pilot.remember(|| Origin {
         logical: logical.clone(),
@@ -235,7 +241,6 @@ fn laid_out(
         schema,
         second_pass: None,
         key_of_a_group,
-        lacks_empty_groups: false,
         expected,
         domains,
         most_values,

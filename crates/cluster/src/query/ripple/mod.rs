@@ -17,7 +17,7 @@ use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, Routing};
 use ballpark_execute::{Blame, Contender, Extent, Rectangle, Stop, Totals};
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{Answer, JoinKind, Side, Step};
+use ballpark_plan::{Answer, Asked, JoinKind, Side, Step};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use uuid::Uuid;
@@ -175,11 +175,20 @@ impl Ripple {
         Ok((effort - before, (effort - before).cpu.saturating_sub(right_cpu)))
     }
 
-    pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
-        let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[Left], self.fractions());
+    pub fn rectangle(&self) -> Rectangle {
         let owners =
             [Right, Left].map(|other| if self.routing.has_common(other) { self.routing.ranges() } else { 1 });
-        let (asked, rectangle) = (query.run.asked(), Rectangle { right: fractions[Right], owners });
+        Rectangle { right: self.fractions()[Right], owners }
+    }
+
+    pub async fn answer(
+        &mut self,
+        query: &Online<'_>,
+        extent: Extent,
+        asked: Asked,
+    ) -> Result<(Answer, Vec<Contender>)> {
+        let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[Left], self.fractions());
+        let rectangle = self.rectangle();
         let answer = move |totals: &Totals, stop: Stop| {
             totals.answer_rectangle(&plan, (sampling, &extent, rectangle), &asked, stop)
         };

@@ -98,7 +98,11 @@ impl Context {
         (relation.context.stop)()?;
         // However certain the rows are that have been met, the others may be as large.
         let has_all_rows = relation.is_complete() && !relation.is_picked;
+        let sizes = || largest.iter().map(|&row| relation.sizes[row as usize]);
+        let lacks_an_empty_group = !(relation.is_complete() || relation.is_full)
+            && relation.context.unmatched().any(|it| it.may_be_among(asked.largest.count(), sizes()));
         let are_largest = !relation.context.lacks_a_sure_row()
+            && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
         let error =
             errors.into_iter().flatten().reduce(worse).flatten().filter(|_| are_keys_settled && are_largest);

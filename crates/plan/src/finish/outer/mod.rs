@@ -46,6 +46,7 @@ use itertools::Itertools;
 use self::column::Column;
 use self::relation::Relation;
 use crate::Found;
+use crate::finish::Unmatched;
 use crate::nested::Part;
 use crate::online::{Planned, obstacle, reason_against};
 pub use answer::Outlook;
@@ -91,8 +92,12 @@ impl Context {
         self.blocks.iter().any(|block| matches!(block, (Found::Sampled(it), 0) if it.sample.groups() == 0))
     }
 
-    fn lacks_empty_groups(&self) -> bool {
-        self.blocks.iter().any(|(found, _)| matches!(found, Found::Sampled(it) if it.lacks_empty_groups))
+    /// Of the blocks that may lack the groups in which no row has a partner.
+    fn unmatched(&self) -> impl Iterator<Item = Unmatched> {
+        self.blocks.iter().filter_map(|(found, _)| match found {
+            Found::Sampled(sampled) => sampled.unmatched,
+            Found::Exact(_) => None,
+        })
     }
 
     fn run(self: &Rc<Self>, plan: &LogicalPlan) -> Planned<Relation> {

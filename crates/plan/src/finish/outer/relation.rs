@@ -34,6 +34,8 @@ pub struct Relation {
     pub keys: Option<Vec<Key>>,
     /// Whether estimates have decided which rows it has.
     pub is_picked: bool,
+    /// Whether a LIMIT leaves no room for more.
+    pub is_full: bool,
     /// Each with the row that every one of ours was when it was picked.
     pub picks: Vec<(Pick, UInt32Array)>,
     /// The keys that it is sorted by, if it is.
@@ -122,6 +124,7 @@ impl Relation {
             unseen: Unseen::None,
             keys: None,
             is_picked: false,
+            is_full: false,
             picks: Vec::new(),
             order: None,
         }
@@ -301,11 +304,14 @@ impl Relation {
     pub fn sort(mut self, by: &[SortExpr], fetch: Option<usize>) -> Planned<Self> {
         let keys: Vec<_> = by.iter().map(|by| self.evaluate(&by.expr)).try_collect()?;
         let rows = in_order(keys.iter().zip(by.iter().map(options)), self.rows())?;
-        let puts_empty_last =
-            |(key, by): (&Column, &SortExpr)| !by.asc && !by.nulls_first && key.estimated().is_some();
-        let may_lack_empty = self.context.lacks_empty_groups() && !self.is_complete();
-        if fetch.is_some() && may_lack_empty && !keys.iter().zip(by).next().is_none_or(puts_empty_last) {
-            self.may_be_outranked.fill(true);
+        let may_lack_empty = self.context.unmatched().next().is_some() && !self.is_complete();
+        if let Some((key, by)) = keys.iter().zip(by).next().filter(|_| fetch.is_some() && may_lack_empty) {
+            // The total of an empty group is zero or NULL. Anything else may be whatever its expression makes of those.
+            let is_by_total = !by.nulls_first && key.estimated().is_some_and(|key| key.total.is_some());
+            for (may_be_outranked, value) in self.may_be_outranked.iter_mut().zip(&floats(&key.values)) {
+                let is_ahead = value.is_some_and(|value| if by.asc { value < 0.0 } else { value > 0.0 });
+                *may_be_outranked |= !(is_by_total && is_ahead);
+            }
         }
         Self { order: Some(keys), ..self }.take(&rows)?.limit(0, fetch)
     }
@@ -332,6 +338,7 @@ impl Relation {
         let mut relation = self.ordered()?;
         let end = fetch.map_or(usize::MAX, |fetch| skip.saturating_add(fetch)).min(relation.rows());
         relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
+        relation.is_full = fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
         relation.note_shown(skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
     }
