@@ -48,6 +48,8 @@ pub struct Generate {
     events: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    // Gains only realism. Off because 4 million events then take 5,736 MiB, and not 51. Turn it on to measure
+    // reads from disks. See journal/reading-from-disks.md.
     /// Give events and quotes some 60 columns and 1.4 KB a row, as in production. The answers stay the same.
     #[arg(long)]
     wide: bool,

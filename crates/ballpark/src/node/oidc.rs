@@ -11,6 +11,9 @@ use super::credentials::coordinators_key;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing in through OpenID Connect")]
 pub struct OidcFlags {
+    // Lets people sign in with their company's accounts, with no token handed out (nothing was measured). Off
+    // because it needs a provider. Turn it on when more people share a cluster than tokens suit. See
+    // journal/grants-and-history.md.
     /// The provider's URL. Register CONSOLE-URL/signed-in with it, as the address to come back to
     #[arg(long, env = "BALLPARK_OIDC_ISSUER", requires_all = ["oidc_client_id", "oidc_role"])]
     oidc_issuer: Option<String>,
@@ -28,6 +31,9 @@ pub struct OidcFlags {
     /// The claim that names a user. It must be one that users cannot choose
     #[arg(long, env = "BALLPARK_OIDC_NAME_CLAIM", default_value = "email")]
     oidc_name_claim: String,
+    // Lets in the users of a provider that sends no such claim, which has no gain to measure. Off because
+    // whoever can choose an admin's address there becomes that admin. Turn it on for a company's own
+    // directory. See journal/bug-s18-no-word-on-the-address.md.
     /// Believe an address though the provider sends no email_verified. Only if its users cannot choose their addresses
     #[arg(long, env = "BALLPARK_OIDC_TRUST_EMAIL")]
     oidc_trust_email: bool,

@@ -38,6 +38,9 @@ pub struct WorkerCommand {
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
+    // With four background threads to a core, it cut the p99 to a usable answer from 2.68 s to 1.71 s. Off
+    // because idle time is none at all on a machine that something else keeps busy. Turn it on where several
+    // workers share each core, and nothing else does. See journal/rounds-on-a-thousand-workers.md.
     /// This machine runs several workers to each core, so queries that run on to exact take only its idle time
     #[arg(long, env = "BALLPARK_CROWDED")]
     crowded: bool,

@@ -103,9 +103,12 @@ impl Setting {
             return Err(Error::user("too_large", message).into());
         }
         let mut distributed = DistributedConfig::default();
+        // It would send each operator's metrics back, and nothing reads them. Turn it on to profile a plan.
+        // Its cost was not measured, and no journal entry weighs it.
         distributed.collect_metrics = false;
         distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
-        // It would give a union's branches different tasks, away from their rows.
+        // It would run a union's branches in fewer tasks (not measured), but in different ones, away from
+        // their rows. Turn it on only if tasks cease to be placed by their rows. No journal entry weighs it.
         distributed.children_isolator_unions = false;
         let batch_bytes = BATCH_BYTES.min(ballpark_memory::total() / BATCHES_IN_MEMORY);
         let batch_rows = (batch_bytes / row_bytes.max(1)).min(BATCH_ROWS);
@@ -126,7 +129,9 @@ impl Setting {
         // An array is far quicker than a hash table, however few of its places are used, while it fits in a cache.
         config.options_mut().execution.perfect_hash_join_small_build_threshold = 1 << 19;
         config.options_mut().execution.perfect_hash_join_min_key_density = 0.02;
-        // These filters are filled in through shared memory, from the rows that one task has seen.
+        // These filters would spare scans some rows (the gain was not measured). But they are filled in
+        // through shared memory, from the rows that one task has seen, so across nodes they are wrong. Turn
+        // them on only if they come to gather every task's rows. See journal/planning-exact-queries.md.
         let optimizer = &mut config.options_mut().optimizer;
         optimizer.enable_dynamic_filter_pushdown = false;
         optimizer.enable_join_dynamic_filter_pushdown = false;

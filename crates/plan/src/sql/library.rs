@@ -49,7 +49,9 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     options.sql_parser.parse_float_as_decimal = true;
     options.sql_parser.collect_spans = true;
     options.sql_parser.default_null_ordering = "nulls_last".into();
-    // See `order`.
+    // It would spare subqueries their sorts (the gain was not measured), but it drops those that an OFFSET or
+    // a LIMIT above depends on. `order` drops the needless ones, so never turn it on. See
+    // journal/what-datafusion-answers-otherwise.md.
     options.sql_parser.enable_subquery_sort_elimination = false;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect), Arc::new(Json::Extract)];

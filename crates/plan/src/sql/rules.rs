@@ -3,6 +3,10 @@
 //! They are let in by name. Those of DataFusion's that are here either make a plan runnable at all, by turning
 //! subqueries into joins and finding the keys of joins, or are short enough to have been read and believed. Where one
 //! was needed and had been wrong, a plainer one of our own stands in its place.
+//!
+//! The rest are off because rules like them gave wrong answers. With them, exact-only queries took at most 31% less
+//! CPU, and one with a CTE used twice 32 ms for 284. Let one in only once it has been read, and has passed the random
+//! queries. See journal/the-rules-that-are-trusted.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};

@@ -52,6 +52,9 @@ pub struct MemberCommand {
     /// The address to listen on, or ADDRESS:PORT if the port differs from the one that others use
     #[arg(long, env = "BALLPARK_LISTEN", default_value = "127.0.0.1")]
     listen: String,
+    // Gains a start while another member is down (the wait saved was not measured). Off because a disk that
+    // was rolled back could then outvote an acknowledged load. Turn it on for one start, when a member is
+    // gone for good and no empty one can take its address. See journal/catalog-members.md.
     /// Start on this disk without asking the others. If it is older than it was, loads may be lost
     #[arg(long)]
     trust_disk: bool,
