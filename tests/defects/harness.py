@@ -55,6 +55,17 @@ class Cluster:
     # Faults
 
     def alive(self, name):
+        """A dead node's id may soon be another process's. Only the node itself holds its lock."""
+        try:
+            with open(self.dir / f"run/{name}.lock") as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            return False
+        except FileNotFoundError:
+            return False
+        except BlockingIOError:
+            return self._is_no_zombie(name)
+
+    def _is_no_zombie(self, name):
         try:
             return Path(f"/proc/{self.nodes[name]['pid']}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
         except OSError:

@@ -43,7 +43,7 @@ def start(up):
     def weigh(cluster):
         while not ended.wait(0.01):
             for name, node in list(cluster.nodes.items()):
-                held = mebibytes(node["pid"])
+                held = mebibytes(node["pid"]) if cluster.alive(name) else 0
                 cluster.peak[name] = max(cluster.peak.get(name, 0), held)
                 if held > GUARD:
                     os.kill(node["pid"], signal.SIGKILL)
@@ -734,3 +734,11 @@ def test_H34_an_explain_is_sent_away_by_a_coordinator_that_is_cut_off(cut, start
     sql = "SELECT SUM(x) FROM t JOIN u USING (h) WHERE r = 3 AND fee % 2 = 0"
     assert Query(cluster, sql).outcome(15) == "cut_off"
     assert Query(cluster, f"EXPLAIN {sql}").outcome(15) in ("cut_off", "exact")
+
+
+def test_the_harness_takes_no_stranger_for_a_dead_node(up):
+    cluster = up("--workers 1")
+    assert cluster.alive("worker-0")
+    cluster.kill("worker-0")
+    cluster.nodes["worker-0"]["pid"] = os.getpid()
+    assert not cluster.alive("worker-0")
