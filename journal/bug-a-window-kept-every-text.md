@@ -2,6 +2,8 @@
 
 **How it showed.** On nodes of 1 GiB, `ROW_NUMBER() OVER (ORDER BY rpad(name, 1000, 'x'))` over 400,000 rows failed with `out_of_memory`. So did any window over 600 MB of stored text.
 
+**Found by.** An engineer who tried to break [another fix](bug-a-spill-that-no-longer-fitted.md).
+
 **Cause.** A window appends each batch to the rows of its frame, and a column of views keeps every buffer that was ever appended. A buffer that came over the network is its whole batch, so once
 keys were computed ahead, the short `name` kept the long key alive. Besides, a sort that had taken all of the budget could be refused the keys that it copies in order to spill.
 
@@ -12,4 +14,4 @@ Sorts, groups, distinct counts and joins by computed texts of 3,000 characters w
 
 **Cost.** Such a query still loses its first attempt. While it spills, a sort may hold up to twice `--exact-memory`. A window over whole partitions still holds all its rows.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared 50 random queries of up to three windows over texts with DuckDB. 24 needed a second attempt, for want of memory, and those were right. Two of the others [were not, for another cause](bug-ignore-nulls-was-lost-on-the-way.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** The fault scenario `brief` failed `served_elsewhere`: such a query stayed 3.1 s, and the limit is 3.
 
+**Found by.** The fault scenario `brief`.
+
 **Cause.** After an attempt failed, the query waited a second for holders that were already known to be silent, and paused, before it said that it was waiting. Only then
 does its coordinator ask whether it is cut off.
 
@@ -11,4 +13,4 @@ does its coordinator ask whether it is cut off.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, paused the only holder of some rows under 14 window queries. All said `waiting` within 1.3 s.

@@ -10,4 +10,4 @@
 
 **Cost.** It counts towards its user's `max_queries`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, found two such parts in the list of queries, and ended each at once with `ballpark cancel`.

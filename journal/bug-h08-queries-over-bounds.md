@@ -11,4 +11,4 @@ The user's `statement_timeout` covers it.
 
 **Cost.** A sandbox for each such query, about a millisecond. It waits its turn, and gives way to queries with estimates.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, cancelled a dear function there, and compared some 940 queries over bounds with DuckDB. [One was wrong, and another took 3 GB](bug-the-part-around-bounds-had-its-own-rules.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A sandbox for each query of pg_catalog, about a millisecond.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, left a recursive query, a slow window, a dear function and a sort of a fourfold join of `pg_catalog`, two of each. The nodes were idle 2 s later, and tables could be listed.

@@ -12,4 +12,4 @@ While the client is out of reach they are put off, and what has been rewritten i
 
 **Cost.** Both requests are tasks in the node protocol. A coordinator that stalls for over a second has the rewrites that were under way done again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, left two dear UPDATEs and an INSERT. The nodes were idle 2 s later, and the table was unchanged.

@@ -10,4 +10,4 @@
 
 **Cost.** A sort of each batch, where the pattern is not a constant.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave a pattern for each row to `regexp_replace`, `regexp_count`, `regexp_instr`, `~*` and ILIKE, for 4 s each. No worker passed 150 MiB.

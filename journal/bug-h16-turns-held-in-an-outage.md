@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, paused the only holder of some rows under 14 window queries. Tables that were in reach were answered meanwhile, and all 14 were right afterwards.

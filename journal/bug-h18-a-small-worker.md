@@ -11,4 +11,4 @@ asks its members how much they could have, and does without those that have clea
 
 **Cost.** A greedy task is tried on each copy before it fails. The node protocol has a new call, `exact.capacity`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave one worker of three 48 MiB. A join, a shuffled join, a distinct count with a median, a deep OFFSET and a CTE that is used twice were all right.

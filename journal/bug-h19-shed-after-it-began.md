@@ -10,4 +10,4 @@
 
 **Cost.** Such a query has no more estimates, and says so.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, mixed queries of 100,000 groups with exact-only ones for ten users, under `--query-memory=64`. None failed.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, filled the disks of the coordinator and of one worker. A deep OFFSET, a CTE that is used twice, a large answer over the PostgreSQL wire and an export each ended with `too_large_to_spill`, and three smaller queries were right.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a query has no more estimates, and says so.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, filled the disk of one worker of three, under `--shuffle-memory=16`. A shuffled join and four other queries were right.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two tables shared a hot key, and a third dropped all of its 2 × 10¹⁰ pairs. There was no end in 20 s, with estimates or without.
 
+**Found by.** An engineer who tried to break [the first fix](bug-h24-a-hot-key-before-a-third-table.md).
+
 **Cause.** The third table came first only if its statistics showed that it drops most rows.
 
 **Fix.** Each segment's rows and distinct values bound how hot a key can be (`Repeats`). If one key could make a billion pairs, both planners take no chance: a table of up to 8 million rows that hangs on a unique

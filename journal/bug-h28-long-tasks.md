@@ -11,4 +11,4 @@ While one user's long stages have half of a coordinator's places, other users ma
 
 **Cost.** Up to five threads may compute for each core, when several users have long tasks. A stage carries its user.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, had 20 users run two joins on no key each. Another's SUM, MEDIAN and INSERT ended within 7 s, and the nodes were idle 2 s after those users left.

@@ -11,4 +11,4 @@ are tried, so the query fails with a line of its own.
 
 **Cost.** Two passes over each such column of a large answer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put infinite and far dates and times after the 190,000th row. Each query ended, with the value or with `overflow`. Inside a tuple, such a date [became the words of an error](bug-what-a-tuple-hid.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** In the check of the promises (`embedded`, seed 2701), one window query in 941 failed with `out_of_memory`. It fits alone. Two workers had damaged copies, so its rows were read on others.
 
+**Found by.** The check of the promises.
+
 **Cause.** A read for another node runs on the worker's pool, in no sandbox. When a crowded worker refused it, that counted as the query's own doing, and the second time was final.
 The log's two last errors are those of such a read, and the test gives the same two. There were other ways to be blamed. An attempt was judged as it was ended, by who else had lately been at work, and
 not by who held the memory: indexes and queries with estimates were not seen. Suspicions added up however seldom they came. A query kept to the few members that it had fallen back on in a fault.
@@ -16,4 +18,4 @@ whenever others held the memory. A worker drops its indexes if they are what is 
 Two bounds remain, so that every query ends. Under an eighth of a node counts as little, so a query that needs nearly all of one can fail beside small ones. And one that finds a node
 full of queries with estimates at every attempt for ten minutes fails.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, had ten users ask eight queries that each fit alone on workers of 512 MiB. All 42 were right, though 168 attempts made way. With workers killed and paused on three busy cores none failed either, but 6 of 21 were still waiting after 130 s. A greedy query was refused in 4 s beside small ones, in 15 s beside two like it, and in 61 s beside queries with estimates.

@@ -10,4 +10,4 @@
 
 **Cost.** An allocation for each distinct text of each group. Plans name a new function, so a coordinator runs such a query alone while its workers are of an earlier version.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 300 distinct counts and lists, of texts and tuples, under FILTER, ROLLUP and windows, with DuckDB. [Tuples of intervals were wrong](bug-what-a-tuple-hid.md), and a count over a subquery's bounds [still took 3 GB](bug-the-part-around-bounds-had-its-own-rules.md).

@@ -13,4 +13,4 @@ tests/defects/test_lake.py.
 
 **Cost.** One user runs from 1 to 8 exports at once on a coordinator.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, left four users' exports unread on a coordinator of 512 MiB. A fifth user's ended in 6 s, and the four were whole when they were read.

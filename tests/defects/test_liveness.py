@@ -336,7 +336,7 @@ def test_H12_patterns_from_a_column_keep_within_memory(start):
     cluster = start("--workers 1 --partitions 2 --worker-flag=--memory=512")
     cluster.load("t", ROWS.format(200_000), "--shard-key id")
     restart(cluster, "worker-0")
-    query = Query(cluster, r"SELECT COUNT(*) FROM t WHERE regexp_matches(s, s || '\w{5}')")
+    query = Query(cluster, r"SELECT COUNT(*) FROM t WHERE regexp_matches(s, s || '\pL{5}')")
     query.outcome(15)
     query.disconnect()
     assert cluster.peak["worker-0"] <= 512

@@ -27,8 +27,8 @@ DEAR = "levenshtein(repeat(s, 60), repeat(reverse(s), 60))"
         f"SELECT MAX(n) FROM (SELECT RANK() OVER (PARTITION BY {DEAR} ORDER BY id) AS n FROM t)",
         f"SELECT SUM(CASE WHEN id % 2 = 0 THEN {DEAR} END) FROM t WHERE {DEAR} > 0",
         f"SELECT t.id FROM t JOIN t u ON t.id = u.h + 1 AND levenshtein(repeat(t.s, 60), repeat(u.s, 60)) = 1",
-        r"SELECT MAX(regexp_matches(s, s || '\w{40}')::TEXT) FROM t",
-        r"SELECT MAX((s SIMILAR TO s || '\w{40}')::TEXT) FROM t",
+        r"SELECT MAX(regexp_matches(s, s || '\pL{40}')::TEXT) FROM t",
+        r"SELECT MAX((s SIMILAR TO s || '\pL{40}')::TEXT) FROM t",
         "SELECT MAX((repeat(s, 100) ILIKE replace(repeat(s, 40), 'a', '%') || '_')::TEXT) FROM t",
         "SELECT SUM(levenshtein(one, other)) FROM pages",
     ],
@@ -166,6 +166,20 @@ def test_Q08_sets_of_rows_and_sorted_lists_of_texts_are_kept_within_memory(start
         cluster.check(f"SELECT SUM(v), SUM(n), SUM(d) FROM ({rows})", without=["estimates"])
 
 
+def test_tuples_are_not_told_apart_by_how_their_intervals_are_written(start):
+    cluster = start("--workers 1")
+    cluster.load("t", "SELECT i, 1 AS g FROM range(2) r(i)")
+    rows = "(SELECT CASE WHEN i = 0 THEN INTERVAL 1 DAY ELSE INTERVAL 24 HOUR END AS span, g FROM t)"
+    for sql in [f"SELECT COUNT(DISTINCT (span, g)) FROM {rows}", f"SELECT COUNT(*) FROM (SELECT DISTINCT (span, g) FROM {rows})"]:
+        assert Query(cluster, sql).outcome(20) == "unsupported"
+
+
+def test_the_words_of_an_error_are_never_given_as_a_tuples_field(start):
+    cluster = start("--workers 1")
+    cluster.load("t", "SELECT 1 AS i, 'infinity'::DATE AS valid_to")
+    assert Query(cluster, "SELECT (valid_to, i) FROM t").outcome(20) == "unsupported"
+
+
 def test_an_exact_only_query_says_that_it_waits_as_soon_as_its_workers_are_found_silent(start):
     """That takes a second. Calling on them once more would take another."""
     cluster = start("--workers 2 --layout fixed")
@@ -277,6 +291,13 @@ def test_a_cancel_stops_one_regular_expression_over_one_huge_text(start, value):
     assert not busy_nodes(cluster)
 
 
+def test_a_trim_of_one_huge_text_by_another_ends(start):
+    cluster = start("--workers 1")
+    cluster.load("pages", "SELECT repeat('aé', 500000) || 'xay' || repeat('a', 1000000) AS page, repeat('b', 1000000) || 'aé' AS letters")
+    sql = "SELECT length(ltrim(page, letters)), length(rtrim(page, letters)), btrim(page, letters) FROM pages"
+    assert cluster.sql(sql, seconds=20) == [[1_000_003, 1_000_003, "xay"]]
+
+
 def test_regular_expressions_over_huge_texts_give_the_same_answers(start):
     cluster = start("--workers 1")
     page = "'Éa' || repeat(md5(i::TEXT), 300 + i * i * 12000) || chr(10) || ' <b>é' || i || '</b> 50%'"
@@ -326,6 +347,15 @@ def test_a_window_over_long_stored_texts_keeps_only_its_frame(start):
     cluster.check(f"SELECT SUM(n * id), COUNT(*) FILTER (WHERE a < name), SUM(b) FROM (SELECT id, name, {windows} FROM t) s")
 
 
+def test_a_window_over_a_large_table_ignores_nulls_if_it_is_told_to(start):
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("t", "SELECT i AS id, i % 7 AS g, CASE WHEN i % 9 > 2 THEN i % 100 END AS v FROM range(400000) r(i)", "--shard-key id")
+    for call in ["LAG(v", "LEAD(v, 2", "FIRST_VALUE(v", "LAST_VALUE(v", "NTH_VALUE(v, 2"]:
+        frame = "ROWS 3 PRECEDING" if "VALUE" in call else ""
+        sql = f"SELECT COUNT(w), SUM(w * id) FROM (SELECT id, {call}) IGNORE NULLS OVER (PARTITION BY g ORDER BY id {frame}) AS w FROM t)"
+        assert_same(cluster.sql(sql), cluster.duckdb.execute(sql.replace(") IGNORE NULLS", " IGNORE NULLS)")).fetchall())
+
+
 def test_storing_a_statements_rows_ends_at_its_timeout_and_changes_nothing(start):
     """The rows are at hand at once, and cannot be stored while the worker is paused."""
     cluster = start("--workers 1")
@@ -342,6 +372,22 @@ def test_storing_a_statements_rows_ends_at_its_timeout_and_changes_nothing(start
     assert Query(cluster, "SELECT * FROM y").outcome(5) == "unknown_table"
 
 
+def test_a_correction_ends_at_its_timeout_and_changes_nothing(start):
+    cluster = start("--workers 2 --partitions 4")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '1s'")
+    for statement in [f"UPDATE t SET a = {DEAR}", f"DELETE FROM t WHERE {DEAR} > 0"]:
+        assert Query(cluster, statement).outcome(10) == "timeout"
+    assert not busy_nodes(cluster)
+    workers = ["worker-0", "worker-1"]
+    list(map(cluster.pause, workers))
+    outcome = Query(cluster, "ALTER TABLE t DROP COLUMN s").outcome(10)
+    list(map(cluster.resume, workers))
+    assert outcome == "timeout"
+    cluster.sql("ALTER USER ALL SET statement_timeout = off")
+    cluster.check("SELECT COUNT(s), SUM(a) FROM t")
+
+
 def test_the_part_around_a_subquerys_bounds_is_listed_and_can_be_cancelled_by_its_id(start):
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(1_000_000))
@@ -354,6 +400,29 @@ def test_the_part_around_a_subquerys_bounds_is_listed_and_can_be_cancelled_by_it
         finally:
             session.cancel()
     assert not busy_nodes(cluster)
+
+
+def test_the_part_around_a_subquerys_bounds_is_planned_as_carefully_as_any(start):
+    cluster = start("--workers 1")
+    cluster.load("t", "SELECT i % 300 AS h, h % 7 AS a, (i % 1000)::DOUBLE AS x FROM range(30000) r(i)")
+    groups, session = "(SELECT h, a, AVG(x) AS {} FROM t GROUP BY 1, 2) d", postgres(cluster)
+    for sql in [
+        "SELECT a, h, SUM(m_low) FROM {} WHERE a = 3 GROUP BY ROLLUP (a, h) ORDER BY a NULLS FIRST, h LIMIT 4",
+        "SELECT h, m_low / SUM(m_low) OVER (), RANK() OVER (PARTITION BY a ORDER BY h) FROM {} ORDER BY h LIMIT 5 OFFSET 2",
+        "WITH w AS (SELECT * FROM {}) SELECT h, m_low FROM w WHERE h > (SELECT MAX(h) - 3 FROM w) UNION SELECT 1, 2 ORDER BY 1",
+    ]:
+        wanted = cluster.duckdb.execute(sql.format(groups.format("m_low"))).fetchall()
+        assert_same(session.execute(sql.format(groups.format("m"))).fetchall(), wanted, ordered=True)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="only once"):
+        session.execute(f"WITH w AS (SELECT m_low FROM {groups.format('m')} ORDER BY h LIMIT 5) SELECT * FROM w UNION ALL SELECT * FROM w")
+
+
+def test_Q08_distinct_texts_of_a_subquerys_bounds_are_kept_within_memory(start):
+    cluster = start("--workers 1 --coordinator-flag=--memory=768")
+    cluster.load("t", ROWS.format(500_000))
+    rows = "SELECT COUNT(DISTINCT m_low::TEXT) AS n FROM (SELECT h, AVG(x) AS m FROM t GROUP BY 1) d GROUP BY h"
+    assert postgres(cluster).execute(f"SELECT MIN(n), MAX(n) FROM ({rows}) e").fetchall() == [(1, 1)]
+    assert cluster.peak["coordinator-0"] <= 768
 
 
 def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start):

@@ -23,7 +23,7 @@ pub use access::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;
-pub use exact::{ExactLimits, execute_here};
+pub use exact::{ExactLimits, execute_here, trusted_rules};
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;

@@ -46,6 +46,7 @@ use futures::stream::BoxStream;
 
 pub use self::local::execute_here;
 pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, routes};
+pub use self::physical::trusted_rules;
 pub use self::query::{Lanes, run, store};
 
 #[derive(Clone, Debug, Default, PartialEq)]

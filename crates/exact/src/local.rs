@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::node::{Asker, Sandbox};
-use crate::physical::{YieldAfterJoins, stoppable};
+use crate::physical::{YieldAfterJoins, stoppable, with_small_sets};
 use crate::query::{Crowding, Lane, Lanes};
 
 impl Lanes {
@@ -52,7 +52,8 @@ impl Lane {
 
 /// Starts an optimized plan, so that it stops when the sandbox that it runs in closes.
 pub async fn execute_here(session: &SessionState, plan: LogicalPlan) -> Result<SendableRecordBatchStream> {
-    let physical = session.query_planner().create_physical_plan(&stoppable(plan)?, session).await?;
+    let plan = stoppable(with_small_sets(plan)?)?;
+    let physical = session.query_planner().create_physical_plan(&plan, session).await?;
     let physical = YieldAfterJoins.optimize(physical, session.config_options())?;
     Ok(execute_stream(physical, session.task_ctx())?)
 }

@@ -14,15 +14,16 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_cluster::execute_here;
+use ballpark_cluster::{execute_here, trusted_rules};
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::datasource::{MemTable, provider_as_source};
+use datafusion::execution::SessionStateBuilder;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
 
@@ -95,11 +96,16 @@ impl Wrapper {
         let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
         let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
         // These could multiply rows, and nothing here can spill them.
-        let mut multiplies = false;
+        let (mut multiplies, mut is_shared) = (false, false);
         plan.logical.apply_with_subqueries(|node| {
             multiplies |= matches!(node, LogicalPlan::Join(_) | LogicalPlan::RecursiveQuery(_));
+            is_shared |= matches!(node, LogicalPlan::Extension(_));
             Ok(TreeNodeRecursion::Continue)
         })?;
+        if is_shared {
+            let message = "a query that selects a subquery's bounds can use this part of it only once";
+            return Err(Error::user("unsupported", message));
+        }
         if multiplies { Err(alone()) } else { Ok(plan) }
     }
 }
@@ -120,13 +126,16 @@ pub async fn run(plan: ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
     })?;
 
     let mut config = SessionConfig::new().with_target_partitions(1).with_batch_size(batch_rows);
-    let options = config.options_mut();
-    // As on the exact-only path, and for the same faults in DataFusion.
-    options.execution.skip_physical_aggregate_schema_check = true;
-    (options.optimizer.enable_window_limits, options.optimizer.enable_topk_aggregation) = (false, false);
+    // As on the exact-only path, and for the same fault in DataFusion.
+    config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
-    let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?).state();
+    let session = SessionStateBuilder::new()
+        .with_default_features()
+        .with_config(config)
+        .with_runtime_env(runtime.build_arc()?)
+        .with_physical_optimizer_rules(trusted_rules(usize::MAX))
+        .build();
 
     let (mut stream, mut batches, mut bytes) = (execute_here(&session, logical.data).await?, Vec::new(), 0);
     while let Some(batch) = stream.try_next().await? {

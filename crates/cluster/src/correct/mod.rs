@@ -15,6 +15,7 @@ mod undo;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::AsArray;
 use ballpark_catalog::{Change, Correction, Deletion, Publication, Snapshot, Stored, Table};
@@ -46,6 +47,8 @@ pub(crate) struct Besides {
     pub expired: Option<String>,
     /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
+    /// Set while the change may have been made. At any other time, dropping the correction changes nothing.
+    pub commits: Arc<AtomicBool>,
 }
 
 pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -84,7 +87,10 @@ impl Coordinator {
         let outcome = loop {
             match self.attempt_correction(&mut own, &mut projections, &besides).await {
                 Err(error)
-                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() => {}
+                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() =>
+                {
+                    besides.commits.store(false, Relaxed)
+                }
                 outcome => break outcome,
             }
         };
@@ -158,6 +164,7 @@ impl Coordinator {
         let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
         let change =
             Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
+        besides.commits.store(true, Relaxed);
         self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
     }
 

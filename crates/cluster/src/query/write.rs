@@ -61,7 +61,9 @@ impl Run {
             }
             Write::Correct(plan) => {
                 let besides = Besides { has_client: Some(Arc::new(has_client)), ..Besides::default() };
-                let rows = coordinator.correct(plan, besides).await.map_err(with_advice)?;
+                let commits = besides.commits.clone();
+                let correcting = coordinator.correct(plan, besides);
+                let rows = self.unless_overdue(timeout, &commits, correcting).await.map_err(with_advice)?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {
@@ -97,7 +99,7 @@ impl Run {
         }
     }
 
-    /// The same holds until the commit begins. That is never cut short, so `timeout` always means that nothing changed.
+    /// The same holds until the commit begins.
     async fn store(
         &self,
         table: &Definition,
@@ -116,12 +118,24 @@ impl Run {
                 until(&has_client).await;
             }
         };
-        let mut storing = std::pin::pin!(while_in_reach);
+        self.unless_overdue(timeout, &commits, while_in_reach).await
+    }
+
+    /// A commit is never cut short, so `timeout` always means that nothing changed.
+    async fn unless_overdue(
+        &self,
+        timeout: Option<Duration>,
+        commits: &AtomicBool,
+        change: impl Future<Output = Result<u64>>,
+    ) -> Result<u64> {
+        let overdue = async {
+            let error = overdue(timeout, self.urgent.age()).await;
+            until(|| !commits.load(Relaxed)).await;
+            error
+        };
         tokio::select! {
-            loaded = &mut storing => loaded,
-            error = overdue(timeout, self.urgent.age()) => {
-                if commits.load(Relaxed) { storing.await } else { Err(error) }
-            }
+            rows = change => rows,
+            error = overdue => Err(error),
         }
     }
 

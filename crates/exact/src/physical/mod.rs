@@ -20,7 +20,8 @@ mod windows;
 
 pub use self::batches::{Batches, BatchesExec};
 pub use self::checkpoint::{Checkpoint, Checkpoints};
+pub use self::distinct::with_small_sets;
 pub use self::interrupt::{YieldAfterJoins, stoppable};
 pub use self::leaf::{Leaf, LeafExec, extension};
-pub use self::session::{Manner, Member, Planner, Setting};
+pub use self::session::{Manner, Member, Planner, Setting, trusted_rules};
 pub use self::sink::RECEIPTS;

@@ -44,7 +44,7 @@ use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
 use super::sink::SinkExec;
-use super::windows::with_copied_texts;
+use super::windows::{ignores_nulls, with_copied_texts};
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
 use crate::node::Sandbox;
@@ -239,7 +239,12 @@ impl Planner {
         let is_on_disk =
             plan.exists(|step| Ok(scanned::<Materialized>(step).is_some_and(|it| it.rows.is_on_disk)))?;
         let is_large = estimate.below.scanned >= SMALL_ROWS as f64;
-        if is_large && !self.members.is_empty() && !is_on_disk && can_travel(&physical) {
+        if is_large
+            && !self.members.is_empty()
+            && !is_on_disk
+            && !ignores_nulls(&logical)?
+            && can_travel(&physical)
+        {
             let receivers = (batches(estimate.below.shuffled) / BATCHES_A_RECEIVER).ceil().max(1.0) as usize;
             let planned = self.setting.builder(config).with_query_planner(Arc::new(Planned(physical)));
             session = pinned(planned, &self.members, receivers)?;
@@ -248,17 +253,23 @@ impl Planner {
         execute_stream(physical, session.task_ctx())
     }
 
-    /// None of DataFusion's that rewrite a plan is among them. Too many have changed an answer.
     fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         let most_kept = if self.setting.manner != Manner::Quick { self.batch_rows() } else { usize::MAX };
-        vec![
-            Arc::new(Fuse(self.pieces.clone())),
-            Arc::new(Arrange { most_kept }),
-            Arc::new(EnsureCooperative::new()),
-            Arc::new(SanityCheckPlan::new()),
-            Arc::new(YieldAfterJoins),
-        ]
+        let mut rules = trusted_rules(most_kept);
+        rules.insert(0, Arc::new(Fuse(self.pieces.clone())));
+        rules.push(Arc::new(YieldAfterJoins));
+        rules
     }
+}
+
+/// Enough for a plan that has no scan of stored rows, and no join. None of DataFusion's that rewrite a plan is among them.
+/// Too many have changed an answer.
+pub fn trusted_rules(most_kept: usize) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(Arrange { most_kept }),
+        Arc::new(EnsureCooperative::new()),
+        Arc::new(SanityCheckPlan::new()),
+    ]
 }
 
 /// A stage can be read only once, and a recursive query reads its inputs again and again.

@@ -7,6 +7,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
+use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Window, WindowFunctionDefinition, cast};
 use itertools::Itertools;
@@ -20,6 +21,21 @@ pub fn with_copied_texts(plan: LogicalPlan) -> Result<LogicalPlan> {
         other => Ok(Transformed::no(other)),
     })
     .data()
+}
+
+/// DataFusion leaves a window's IGNORE NULLS out of the plan that it sends to a worker.
+pub fn ignores_nulls(plan: &LogicalPlan) -> Result<bool> {
+    let ignores = |part: &Expr| {
+        Ok(
+            matches!(part, Expr::WindowFunction(it) if it.params.null_treatment == Some(NullTreatment::IgnoreNulls)),
+        )
+    };
+    plan.exists(|step| match step {
+        LogicalPlan::Window(window) => {
+            window.window_expr.iter().map(|it| it.exists(ignores)).process_results(|mut all| all.any(|it| it))
+        }
+        _ => Ok(false),
+    })
 }
 
 fn streams(window: &Window) -> bool {

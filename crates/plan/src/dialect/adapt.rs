@@ -4,7 +4,6 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions::core::coalesce;
-use datafusion::functions::string::expr_fn::replace;
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
@@ -121,6 +120,7 @@ impl Adapter {
             }
         }
         self.compare_lengths(&mut expr)?;
+        self.respell_patterns(&mut expr);
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
                 self.write(left);
@@ -128,13 +128,8 @@ impl Adapter {
                 return Ok(Kernel::Short.of(vec![expr]));
             }
             Expr::ScalarFunction(call) if let Some(bounded) = Lengthening::of(&call.func) => {
-                match (call.func.name(), call.args.as_mut_slice()) {
-                    ("concat" | "concat_ws", parts) => parts.iter_mut().for_each(|part| self.write(part)),
-                    // DataFusion takes `$1` for a group, as it does `\1`.
-                    ("regexp_replace", [_, _, by, ..]) if text_of(by).is_none_or(|it| it.contains('$')) => {
-                        *by = replace(std::mem::take(by), lit("$"), lit("$$"))
-                    }
-                    _ => {}
+                if ["concat", "concat_ws"].contains(&call.func.name()) {
+                    call.args.iter_mut().for_each(|part| self.write(part))
                 }
                 call.func = bounded.into()
             }

@@ -62,7 +62,7 @@ fn call(function: &str, arguments: &[&str]) -> Option<Result<ArrayRef>> {
         "like_in_steps" => Pattern::of(like(pattern, "s"))?.find(text, 0).map(truth),
         "ilike_in_steps" => Pattern::of(like(pattern, "si"))?.find(text, 0).map(truth),
         "regexp_like" => flagged(flags(2))?.find(text, 0).map(truth),
-        "regexp_replace" if flags(3) != Some("") => {
+        "regexp_replace" => {
             let most = if flags(3).is_some_and(|it| it.contains('g')) { usize::MAX } else { 1 };
             let pattern = flagged(flags(3).map(|it| it.replace('g', "")).as_deref())?;
             let replaced = pattern.replace(text, arguments[2], most);
@@ -138,18 +138,7 @@ impl Pattern {
         Some(pattern)
     }
 
-    fn replace(&self, text: &str, by: &str, most: usize) -> Result<String> {
-        thread_local! {
-            static GROUP: meta::Regex = meta::Regex::new(r"\\{1,2}\d+").expect("it is well formed");
-        }
-        // As in DataFusion, `\1` stands for `${1}`.
-        let (mut template, mut done) = (String::new(), 0);
-        for group in GROUP.with(|it| it.find_iter(by).collect_vec()) {
-            template += &format!("{}${{{}}}", &by[done..group.start()], by[group.range()].trim_matches('\\'));
-            done = group.end();
-        }
-        template += &by[done..];
-
+    fn replace(&self, text: &str, template: &str, most: usize) -> Result<String> {
         let (mut replaced, mut done) = (String::new(), 0);
         for slots in self.matches(text).take(most) {
             let slots = slots?;
@@ -161,7 +150,7 @@ impl Pattern {
                 *to += wanted.map_or("", |(start, end)| &text[start..end]);
             };
             let number = |name: &str| self.regex.group_info().to_index(Default::default(), name);
-            interpolate::string(&template, append, number, &mut replaced);
+            interpolate::string(template, append, number, &mut replaced);
             within_limit(replaced.len())?;
         }
         within_limit(replaced.len() + text.len() - done)?;

@@ -26,6 +26,7 @@ mod json;
 mod kernels;
 mod long_match;
 mod numbers;
+mod patterns;
 mod quantile;
 mod refusals;
 mod sliding;

@@ -110,6 +110,9 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         },
         Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
             ("concat" | "concat_ws", parts) if parts.iter().any(is_span) => SPAN_AS_TEXT,
+            ("struct", fields) if fields.iter().any(|field| adapter.is_interval(field)) => {
+                "a tuple cannot hold an interval; take EXTRACT(epoch FROM ..) of it"
+            }
             ("date_part", [part, span]) if is_span(span) && text_of(part).is_some_and(is_under_a_second) => {
                 "an interval has no parts under a second; take EXTRACT(epoch FROM ..) of it"
             }

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::TIMESTAMP;
+use super::{TIMESTAMP, patterns};
 
 /// Each gives a text. Those that take one ready it for Arrow's cast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,10 +33,14 @@ pub enum Spelling {
     ForNumber,
     /// An interval, unless Arrow would misread it.
     ForInterval,
+    /// The arguments of a regular expression's function, for the library that runs it.
+    ForPattern,
+    ForReplacement,
+    ForFlags,
 }
 
 impl Spelling {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::ForColumn,
         Self::ForHugeint,
         Self::OfFloat,
@@ -45,6 +49,9 @@ impl Spelling {
         Self::ForInstant,
         Self::ForNumber,
         Self::ForInterval,
+        Self::ForPattern,
+        Self::ForReplacement,
+        Self::ForFlags,
     ];
 
     pub fn writing(of: &DataType) -> Option<Self> {
@@ -58,7 +65,7 @@ impl Spelling {
         ScalarUDF::from(self).call(vec![value])
     }
 
-    fn respell(self, text: &str) -> Result<Cow<'_, str>> {
+    pub(super) fn respell(self, text: &str) -> Result<Cow<'_, str>> {
         Ok(match self {
             Self::OfFloat => float(text).into(),
             Self::OfTime if text.starts_with(['-', '+']) || text.starts_with("0000") => {
@@ -79,6 +86,9 @@ impl Spelling {
             Self::ForColumn | Self::ForHugeint => text.into(),
             Self::ForNumber => plain_digits(text),
             Self::ForInterval => check_interval(text).map(|()| text)?.into(),
+            Self::ForPattern => patterns::pattern(text).into(),
+            Self::ForReplacement => patterns::replacement(text).into(),
+            Self::ForFlags => patterns::flags(text).into(),
         })
     }
 }
@@ -180,6 +190,9 @@ impl ScalarUDFImpl for Spelling {
             Self::ForHugeint => "text_for_hugeint",
             Self::ForNumber => "text_for_number",
             Self::ForInterval => "text_for_interval",
+            Self::ForPattern => "text_for_pattern",
+            Self::ForReplacement => "text_for_replacement",
+            Self::ForFlags => "text_for_flags",
         }
     }
 

@@ -4,9 +4,10 @@
 //! each part of one text with each part of another, and a batch of them can take minutes. So they are given a few rows at
 //! a time, and in between the thread asks whether to carry on.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, LargeStringArray, UInt32Array};
 use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
@@ -125,6 +126,7 @@ impl Stepwise {
     fn of_one_long_row(&self, row: &ScalarFunctionArgs) -> Result<Option<ArrayRef>> {
         match self.name() {
             "levenshtein" => long_distance(row).map(Some),
+            trim @ ("btrim" | "ltrim" | "rtrim") => long_trim(trim, row).map(Some),
             function => long_match::evaluate(function, row),
         }
     }
@@ -284,4 +286,19 @@ fn long_distance(row: &ScalarFunctionArgs) -> Result<ArrayRef> {
         }
     }
     Ok(cast(&Int64Array::from(vec![distances[other.len()] as i64]), row.return_type())?)
+}
+
+/// A trim of such a pair. DataFusion would search the second text for each letter that it takes off the first.
+fn long_trim(function: &str, row: &ScalarFunctionArgs) -> Result<ArrayRef> {
+    let argument = |at: usize| -> Result<_> { Ok(cast(&row.args[at].to_array(1)?, &DataType::Utf8View)?) };
+    let (text, letters) = (argument(0)?, argument(1)?);
+    let (text, mut unwanted) = (text.as_string_view().value(0), HashSet::new());
+    letters.as_string_view().value(0).chars().for_each(|letter| _ = unwanted.insert(letter));
+    let is_unwanted = |letter| unwanted.contains(&letter);
+    let trimmed = match function {
+        "ltrim" => text.trim_start_matches(is_unwanted),
+        "rtrim" => text.trim_end_matches(is_unwanted),
+        _ => text.trim_matches(is_unwanted),
+    };
+    Ok(cast(&LargeStringArray::from(vec![trimmed]), row.return_type())?)
 }

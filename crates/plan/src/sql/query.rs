@@ -6,12 +6,12 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::Result;
 use chrono::{DateTime, Utc};
-use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::{not_impl_err, plan_err};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
@@ -154,6 +154,9 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
+    if plan.schema().fields().iter().any(|field| is_tuple_with_time(field.data_type())) {
+        return not_impl_err!("an answer cannot hold a date or a time in a tuple; leave out its parentheses");
+    }
     bulk::check(&plan)?;
     let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
@@ -178,6 +181,12 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         &LIBRARY.options,
         |_, _| (),
     )?)
+}
+
+/// Arrow would write the words of its error in the place of one that is infinite, or too far.
+fn is_tuple_with_time(of: &DataType) -> bool {
+    let has_time = |of: &DataType| of.is_temporal() || is_tuple_with_time(of);
+    matches!(of, DataType::Struct(fields) if fields.iter().any(|field| has_time(field.data_type())))
 }
 
 /// Gives each scan an input of its own, under an alias that is unique in the query.
