@@ -45,9 +45,11 @@ def test_signing_in(page, cluster):
 
 
 def test_all_groups_can_be_asked_for_after_the_largest(page):
+    """The smallest group has enough rows for any sample to meet it, and a mean too near 0 to come within 1%."""
     page.get_by_label("Stop at").select_option("0.01")
     page.get_by_label("Small steps").check()
-    run(page, "SELECT LEAST(shop // 900, 21) + shop // 19999 AS shops, AVG(amount) FROM sales GROUP BY 1")
+    mean = "AVG(amount - 100 * (shop // 19950))"
+    run(page, f"SELECT LEAST(shop // 900, 21) + shop // 19950 AS shops, {mean} FROM sales GROUP BY 1")
     expect_state(page, "Estimate")
     page.get_by_label("Groups that must be that close").select_option("all")
     with page.expect_request("**/v1/query") as request:
