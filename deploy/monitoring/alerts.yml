@@ -7,7 +7,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} segments have no copy that answers, so the queries that need them wait."
-          description: Bring back the workers that `ballpark status` shows as down.
+          description: Bring back the workers that `ballpark status` shows as down. If none is, every copy is lost or damaged.
       - alert: BallparkNoCoordinator
         expr: max(up{job="ballpark"}) == 0
         for: 1m

@@ -1,6 +1,7 @@
 """Catalogs that are old, empty or damaged, and the mirrors that they catch up from."""
 
 import contextlib
+import copy
 import ctypes
 import fcntl
 import json
@@ -412,6 +413,56 @@ def test_up_starts_a_node_that_was_asked_to_stop_and_has_yet_to(up):
     assert cluster.nodes["worker-0"]["pid"] != stopping and count(cluster) == 1000
 
 
+def test_up_takes_no_node_for_stopping_because_an_earlier_process_said_so(up):
+    cluster = up("--workers 1")
+    cluster.manage("down")
+    cluster.variables["BALLPARK_LOG"] = "warn"
+    for _ in range(2):
+        cluster.manage("up")
+
+
+def forget_folder(folder):
+    """Earlier releases did not write it."""
+    described = json.loads((folder / "cluster.json").read_text())
+    described.pop("dir", None)
+    (folder / "cluster.json").write_text(json.dumps(described))
+
+
+@pytest.mark.parametrize("made_by", ["this_release", "an_earlier_one"])
+def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, made_by):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    if made_by == "an_earlier_one":
+        forget_folder(cluster.dir)
+    trial = copy.copy(cluster)
+    trial.dir = shutil.copytree(cluster.dir, cluster.folder / "trial")
+    try:
+        cluster.manage("up")
+        with pytest.raises(AssertionError, match="is a copy of"):
+            trial.manage("up")
+        cluster.manage("down")
+        trial.manage("up")
+        trial.sql("DELETE FROM t WHERE id >= 10")
+        cluster.manage("up")
+        cluster.load("t", ids(1000, 1005))
+        assert (count(cluster), count(trial)) == (1005, 10)
+    finally:
+        trial.manage("down")
+
+
+@pytest.mark.parametrize("catalog, made_by", [("embedded", "an_earlier_one"), ("etcd", "this_release")])
+def test_a_cluster_whose_folder_is_moved_has_its_data(up, catalog, made_by):
+    cluster = up(f"--workers 2 --catalog {catalog}")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    if made_by == "an_earlier_one":
+        forget_folder(cluster.dir)
+    former, cluster.dir = cluster.dir, cluster.dir.rename(cluster.folder / "elsewhere")
+    cluster.manage("up")
+    assert not former.exists() and count(cluster) == 1000
+
+
 @contextlib.contextmanager
 def thief(cluster, *flags):
     """A coordinator on a worker's mirror and credentials. The rest of what it needs is the thief's own. Yields how to ask it."""
@@ -560,16 +611,17 @@ def test_D13_a_coordinator_that_could_not_be_told_of_a_load_hears_of_it_from_the
     assert eventually(lambda: count_or_none(cluster, url=cluster.urls[1]), 30) == 1001
 
 
-@pytest.mark.xfail
-def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up):
-    """Every disk that is up is just as it would be had there been no load, and one host is down. The coordinator's own is
-    rolled back too, and the third worker was down for the load. journal/bug-d14-a-witness-rolled-back.md shows why it stays."""
+@pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
+def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up, keep):
+    """Every disk that is up has the bytes that it would have had there been no load, and one host is down. The coordinator's own is
+    rolled back too, and the third worker was down for the load. Links keep the files themselves, as a snapshot of the file system
+    does. journal/bug-d14-a-witness-rolled-back.md shows why that stays."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
     folders = [cluster.dir / "catalog", data_dir(cluster, "coordinator-0"), data_dir(cluster, "worker-0")]
     for folder in folders:
-        shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+        shutil.copytree(folder, cluster.folder / f"old-{folder.name}", copy_function=keep)
     for name in ("coordinator-0", "worker-0", "worker-1"):
         cluster.start(name)
     cluster.load("t", ids(1000, 1005))
@@ -577,11 +629,31 @@ def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_a
     for folder in folders:
         shutil.rmtree(folder)
         (cluster.folder / f"old-{folder.name}").rename(folder)
-    for name in ("coordinator-0", "worker-0", "worker-2"):
+    for _ in range(2):
+        cluster.manage("down")
+        for name in ("coordinator-0", "worker-0", "worker-2"):
+            cluster.start(name)
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: count_or_none(cluster), 10)
+        assert count_or_none(cluster) in (1005, None)
+    cluster.start("worker-1")
+    assert eventually(lambda: count_or_none(cluster), 30) == 1005
+
+
+def test_D14_a_worker_whose_folder_is_a_copy_vouches_again_once_it_has_been_in_a_serving_cluster(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    photograph(cluster, WORKERS)()
+    files = [data_dir(cluster, name) / "catalog-marks" for name in WORKERS]
+    before = [file.read_bytes() for file in files]
+    cluster.manage("up")
+    eventually(lambda: all(file.read_bytes() != old for file, old in zip(files, before)))
+    cluster.load("t", ids(1000, 1005))
+    cluster.manage("down")
+    for name in ("coordinator-0", *WORKERS[1:]):
         cluster.start(name)
-    with contextlib.suppress(AssertionError):
-        eventually(lambda: count_or_none(cluster), 30)
-    assert count_or_none(cluster) in (1005, None)
+    assert eventually(lambda: count_or_none(cluster), 30) == 1005
 
 
 def test_no_cluster_is_founded_unasked_while_every_disk_that_knows_of_the_old_one_is_down(up):

@@ -252,6 +252,129 @@ def test_D05_a_restored_id_refuses_other_rows_outlives_a_second_restore_and_undo
     assert count(cluster) == 1000
 
 
+def test_D05_restored_ids_outlast_a_checkpoint_from_the_middle_of_their_restore(up):
+    """An export that began just after the ids were sent keeps the checkpoint there."""
+    cluster = up("--workers 2 --layout fixed --coordinator-flag=--history-seconds=2")
+    monday = parquet(cluster, "a.parquet", ids(0, 1000))
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    cluster.run("backup", cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.sql("CREATE TABLE other (id BIGINT)")
+    cluster.load("long", "SELECT md5(i::TEXT) AS s FROM range(3000000) r(i)")
+    with held(cluster, "restore", cluster.folder / "backup", at=lambda _, path: "/t/load" in path) as (restore, release):
+        middle = status(cluster)["snapshot"]
+        export = cluster.http("POST", "/v1/export", {"table": "long"})
+        cluster.sql("DROP TABLE other")
+        release()
+        assert restore.wait(60) == 0
+    eventually(lambda: any(it.name.isdigit() and int(it.name) >= middle for it in cluster.dir.glob("catalog/checkpoints/*")))
+    cluster.kill("coordinator-0")
+    export.close()
+    cluster.manage("up")
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    assert count(cluster) == 1000
+
+
+def test_a_reader_of_a_later_snapshot_does_not_keep_a_dropped_tables_files(up):
+    cluster = up("--workers 2 --layout fixed --coordinator-flag=--history-seconds=4")
+    cluster.load("t", ids(0, 1000))
+    dropped = set(copies_by_segment(cluster))
+    cluster.load("long", "SELECT md5(i::TEXT) AS s FROM range(3000000) r(i)")
+    cluster.sql("DROP TABLE t")
+    with cluster.http("POST", "/v1/export", {"table": "long"}) as export:
+        cluster.sql("CREATE TABLE other (id BIGINT)")
+        eventually(lambda: export.read(1 << 10) and not dropped & set(copies_by_segment(cluster)), 40)
+
+
+def test_D05_a_backup_has_the_ids_of_a_table_that_is_dropped_while_it_is_listed(up):
+    """Each one's read of the catalog waits 200 ms for a worker that has just been paused."""
+    cluster = up("--workers 2 --coordinators 2 --layout fixed")
+    for turn in range(3):
+        cluster.load("t", ids(0, 1000), "--load-id monday")
+        cluster.pause("worker-1")
+        timers = [threading.Timer(0, cluster.run, ["query", "DROP TABLE t"], {"check": False}), threading.Timer(0.4, cluster.resume, ["worker-1"])]
+        for timer in timers:
+            timer.start()
+        time.sleep(0.1)
+        tables = json.load(cluster.http("GET", "/v1/backup"))["tables"]
+        for timer in timers:
+            timer.join()
+        assert all(table["receipts"] for table in tables), turn
+
+
+def test_a_whole_restore_goes_on_if_the_cluster_makes_its_own_history_meanwhile(up):
+    old, new = up("--workers 2"), up("--workers 2")
+    for table in "az":
+        old.load(table, ids(0, 1000))
+    old.sql("CREATE VIEW v AS SELECT * FROM z")
+    old.sql("SELECT COUNT(*) FROM query_history")
+    old.run("backup", old.folder / "backup")
+    with held(new, "restore", old.folder / "backup", at=lambda _, path: "/query_history/load" in path) as (restore, release):
+        new.sql("SELECT COUNT(*) FROM query_history")
+        release()
+        assert restore.wait(60) == 0
+    assert [count(new, name) for name in "azv"] == [1000] * 3
+
+
+@pytest.mark.xfail
+def test_a_load_can_be_repeated_after_its_column_was_renamed_and_its_table_restored(up):
+    cluster = up("--workers 2")
+    monday = cluster.load("t", ids(0, 1000), "--load-id monday")
+    cluster.sql("ALTER TABLE t RENAME COLUMN noise TO din")
+    cluster.run("backup", cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", cluster.folder / "backup")
+    cluster.run("load", "t", monday, "--load-id", "monday")
+
+
+def rot(file):
+    with file.open("r+b") as opened:
+        opened.seek(file.stat().st_size // 2)
+        opened.write(b"rot!")
+
+
+def test_an_undo_checks_the_files_from_before_a_merge_that_it_brings_back(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    [first] = copies_by_segment(cluster)
+    for job in range(1, 4):
+        cluster.load("t", ids(1000 * job, 1000 * job + 1000), f"--load-id job-{job}")
+    eventually(lambda: status(cluster)["tables"][0]["segments"] == 1)
+    rot(data_dir(cluster, "worker-0") / "segments" / first)
+    cluster.run("undo", "t", "job-3")
+    destroy(cluster, "worker-1")
+    assert cluster.sql("SELECT COUNT(DISTINCT noise), COUNT(DISTINCT id) FROM t", seconds=30) == [[3000, 3000]]
+
+
+def test_a_segment_whose_every_copy_is_damaged_is_not_called_safe(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    for file in cluster.dir.glob("data/worker-*/segments/*"):
+        rot(file)
+    with cluster.http("POST", "/v1/query", {"sql": "SELECT COUNT(DISTINCT noise), COUNT(DISTINCT id) FROM t"}):
+        eventually(lambda: b'ballpark_segments{state="unreachable"} 1' in cluster.http("GET", "/metrics").read(), 30)
+    assert "no worker has a sound one" in cluster.run("status", check=False).stdout
+
+
+@pytest.mark.parametrize("slow_one", ["adds", "replaces"])
+def test_a_sync_that_another_has_overtaken_changes_nothing(up, slow_one):
+    """The source's files are merged, or changed again, while the first is on its way."""
+    cluster = up("--workers 2")
+    first = parquet(cluster, "lake/a.parquet", ids(0, 1000))
+    sync = ["sync", "t", first.parent, "--follow-deletions"]
+    cluster.run(*sync)
+    parquet(cluster, "lake/b.parquet", ids(1000, 2000))
+    if slow_one == "replaces":
+        first.unlink()
+    with held(cluster, *sync, at=lambda _, path: {"adds": "/t/load", "replaces": "/t/publish"}[slow_one] in path) as (slow, release):
+        shutil.rmtree(first.parent)
+        parquet(cluster, "lake/c.parquet", ids(500, 2000))
+        cluster.run(*sync, cwd=cluster.folder)
+        release()
+        slow.wait(60)
+    assert count(cluster) == 1500
+
+
 def test_D05_undoing_a_restore_leaves_no_id_without_its_rows(up):
     cluster = up("--workers 2")
     monday = parquet(cluster, "a.parquet", ids(0, 1000))

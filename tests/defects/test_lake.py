@@ -6,6 +6,7 @@ import decimal
 import gzip
 import json
 import os
+import shutil
 import socket
 import struct
 import subprocess
@@ -13,6 +14,7 @@ import sys
 import threading
 import time
 import zoneinfo
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import adbc_driver_manager
@@ -1204,6 +1206,39 @@ def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up):
             connection.execute("ROLLBACK")
         connection.execute("BEGIN; SELECT 1; ROLLBACK")
     assert cluster.sql("SELECT * FROM t") == [[1]]
+
+
+def test_a_rollback_drops_no_table_that_somebody_else_has_made(up):
+    """It is a race, so there are many tries."""
+    cluster = up(SMALL)
+    with postgres(cluster) as first, postgres(cluster) as second, ThreadPoolExecutor(1) as pool:
+        for turn in range(60):
+            first.execute("BEGIN")
+            unsure = pool.submit(first.execute, f"CREATE TABLE IF NOT EXISTS t{turn} (n BIGINT)")
+            is_made = False
+            with contextlib.suppress(psycopg.Error):
+                is_made = bool(second.execute(f"CREATE TABLE t{turn} (n BIGINT)"))
+            unsure.result()
+            first.execute("ROLLBACK")
+            assert ([f"t{turn}"] in [row[:1] for row in cluster.sql("SHOW TABLES")]) == is_made
+
+
+def test_a_batch_that_is_cancelled_once_its_table_or_view_is_made_leaves_neither(up):
+    """One worker cannot write its mirror, so each statement is committed and then waits to be safe."""
+    cluster = up("--workers 2 --layout fixed")
+    mirror = Path(cluster.nodes["worker-1"]["data_dir"]) / "catalog"
+    for kind in ["TABLE", "VIEW"]:
+        cluster.kill("worker-1")
+        shutil.rmtree(mirror, ignore_errors=True)
+        mirror.symlink_to("nowhere/catalog")
+        cluster.start("worker-1")
+        with postgres(cluster) as connection, ThreadPoolExecutor(1) as pool:
+            making = pool.submit(connection.execute, f"CREATE {kind} made AS SELECT 1 AS n; SELECT nope")
+            eventually(lambda: making.done() or cluster.sql(f"SHOW {kind}S"))
+            connection.cancel()
+            mirror.unlink()
+            assert making.exception()
+        assert cluster.sql(f"SHOW {kind}S") == []
 
 
 def test_psql_does_not_cut_a_text_at_a_zero_byte(up):

@@ -179,6 +179,51 @@ def test_S07_a_loaders_view_lends_only_what_it_was_made_of_even_after_a_restore(
         assert it.sql("SELECT * FROM far") == [[7654321]]
 
 
+@pytest.mark.parametrize("granted", ["in the backup", "in the new cluster"])
+def test_a_view_that_had_stopped_lending_is_restored_closed_though_it_is_granted_by_name(up, granted):
+    old, new = up(ONE), up(ONE)
+    for statement in ["TABLE payroll AS SELECT 1 AS pay", "VIEW v AS SELECT * FROM payroll"]:
+        old.sql(f"CREATE {statement}", token=old.tokens["loader"])
+    for statement in ["DROP TABLE payroll", "REVOKE SELECT ON payroll FROM PUBLIC", "CREATE TABLE payroll AS SELECT 7654321 AS pay"]:
+        old.sql(statement)
+    for statement in ["REVOKE SELECT ON v FROM PUBLIC", "GRANT SELECT ON v TO bob"]:
+        (old if granted == "in the backup" else new).sql(statement)
+    old.run("backup", old.folder / "backup")
+    new.run("restore", old.folder / "backup")
+    assert "forbidden" in ask(new, "SELECT * FROM v", new.issue("bob"))
+    assert new.sql("SELECT * FROM v") == [[7654321]]
+
+
+def test_a_restore_gives_no_table_back_to_a_reader_who_has_been_barred_from_all(up):
+    cluster = up(ONE)
+    for statement in ["REVOKE SELECT ON ALL TABLES FROM PUBLIC", "GRANT SELECT ON ALL TABLES TO ann, bob"]:
+        cluster.sql(statement)
+    cluster.sql("CREATE TABLE payroll AS SELECT 7654321 AS pay")
+    cluster.run("backup", cluster.folder / "backup")
+    for statement in ["REVOKE SELECT ON ALL TABLES FROM bob", "DROP TABLE payroll"]:
+        cluster.sql(statement)
+    cluster.run("restore", cluster.folder / "backup", "payroll")
+    assert "forbidden" in ask(cluster, "SELECT * FROM payroll", cluster.issue("bob"))
+    assert ask(cluster, "SELECT * FROM payroll", cluster.issue("ann")) == [[7654321]]
+
+
+@pytest.mark.parametrize("closed", ["ALL TABLES", "payroll"])
+def test_a_restored_view_opens_no_table_of_the_new_clusters_own(up, closed):
+    """One view has the table's name, and others come to read it."""
+    old, new = up(ONE), up(ONE)
+    for view in ["payroll AS SELECT 1 AS pay", "near AS SELECT * FROM payroll", "far AS SELECT * FROM near"]:
+        old.sql(f"CREATE VIEW {view}")
+    for statement in ["REVOKE SELECT ON payroll FROM PUBLIC", "GRANT SELECT ON payroll TO bob"]:
+        old.sql(statement)
+    old.run("backup", old.folder / "backup")
+    for statement in [f"REVOKE SELECT ON {closed} FROM PUBLIC", "CREATE TABLE payroll AS SELECT 7654321 AS pay"]:
+        new.sql(statement)
+    new.run("restore", old.folder / "backup")
+    bob = new.issue("bob")
+    for name in ["payroll", "near", "far"]:
+        assert "forbidden" in ask(new, f"SELECT * FROM {name}", bob)
+
+
 def test_S01_no_insert_reads_a_closed_table_by_a_string_that_ends_elsewhere(up):
     cluster = with_payroll(up)
     loader = cluster.tokens["loader"]

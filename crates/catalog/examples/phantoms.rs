@@ -55,6 +55,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             segments: real.iter().map(|stored| earlier(stored)).collect(),
             provenance: Default::default(),
             new_files_only: false,
+            files_seen: None,
             refreshes: Vec::new(),
         };
         catalog.commit(load).await?;

@@ -40,6 +40,9 @@ pub enum Change {
         segments: Vec<Placed>,
         provenance: Provenance,
         new_files_only: bool,
+        /// The [`Provenance::digest_of_files`] that the table must still have. Only the rules need it.
+        #[serde(skip)]
+        files_seen: Option<u64>,
         /// They keep the table's projections current. One that cannot land is left out, and the load lands without it.
         refreshes: Vec<Refresh>,
     },

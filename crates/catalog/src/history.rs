@@ -347,8 +347,9 @@ impl History {
         }
         if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
             self.lasting.retain_former(|id, _| tables.values().any(|table| table.id == id));
+            // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
             self.lasting
-                .retain_receipts(|id, _| id >= AWAITING || tables.values().any(|table| table.id == id));
+                .retain_receipts(|id, _| id > *version || tables.values().any(|table| table.id == id));
         }
         let swap = Swap::in_change(&entry.change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));

@@ -13,9 +13,10 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::history::History;
-use crate::rules::{count_hosts, new_load};
+use crate::rules::{count_hosts, new_load, same_files};
 use crate::{Change, Definition, Deletion, Holder, Snapshot, Stored, Table};
 
 const STAGING: &str = " (loading ";
@@ -58,11 +59,13 @@ pub struct Publication {
     pub digest: u128,
     /// What the receipt has in its place. It also tells apart loads that replace different rows.
     pub identity: u128,
-    /// These three are as for a [`Load`](crate::Change::Load).
+    /// These four are as for a [`Load`](crate::Change::Load).
     pub table: Definition,
     pub table_id: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
+    #[serde(skip)]
+    pub files_seen: Option<u64>,
     /// Who has just said that they keep each of its segments. Only the rules need it, so the log does without.
     #[serde(skip)]
     pub confirmed: HashMap<SegmentId, Vec<Holder>>,
@@ -170,6 +173,13 @@ impl Swap {
 }
 
 impl Provenance {
+    pub fn digest_of_files(&self) -> u64 {
+        let hash = |(name, version): (&String, &String)| {
+            xxh3_64_with_seed(version.as_bytes(), xxh3_64(name.as_bytes()))
+        };
+        self.files.iter().map(hash).fold(0, u64::wrapping_add)
+    }
+
     pub(crate) fn add(&mut self, load: &Self) {
         self.digest = self.digest.wrapping_add(load.digest);
         self.files.extend(load.files.clone());
@@ -198,6 +208,7 @@ impl Publication {
         if self.new_files_only && forgotten_files.is_empty() {
             staged.provenance.must_be_new_to(now.tables.get(&self.table.name))?;
         }
+        same_files(now, &self.table.name, self.files_seen)?;
         let hosts = |stored: &Stored| {
             let confirmed = self.confirmed.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
             count_hosts(now.standing(confirmed).filter(|worker| stored.holders.contains(&worker.name)))

@@ -27,10 +27,21 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::DropView { name } if !now.views.contains_key(name) => {
             Err(Error::user("unknown_table", format!("there is no view {name}; SHOW VIEWS lists them")))
         }
-        Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only, .. } => {
+        Change::Load {
+            table,
+            table_id,
+            load_id,
+            begun,
+            segments,
+            provenance,
+            new_files_only,
+            files_seen,
+            ..
+        } => {
             new_load(history, table, *table_id, load_id.as_deref())?;
             load_id.iter().try_for_each(|id| history.require_not_overtaken(&table.name, id, *begun))?;
             provenance.must_be_new_to(now.tables.get(&table.name).filter(|_| *new_files_only))?;
+            same_files(now, &table.name, *files_seen)?;
             not_swept(now, *begun)?;
             durable(now, segments)
         }
@@ -98,6 +109,15 @@ impl Snapshot {
             }
             Some(_) => Err(changed(name, "dropped or renamed")),
         }
+    }
+}
+
+/// For a load whose files were chosen by those that the table had.
+pub(crate) fn same_files(now: &Snapshot, table: &str, seen: Option<u64>) -> Result<()> {
+    let files = || now.tables.get(table).map(|it| it.provenance.clone()).unwrap_or_default();
+    match seen {
+        Some(seen) if seen != files().digest_of_files() => Err(changed(table, "given other files")),
+        _ => Ok(()),
     }
 }
 

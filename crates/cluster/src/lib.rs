@@ -28,6 +28,6 @@ pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{QueryRequest, RunningQuery, State, Update};
-pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};
+pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus, ViewsToRestore};
 pub use witness::has_marks;
 pub use worker::{WorkerNode, WorkerOptions};

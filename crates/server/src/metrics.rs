@@ -80,6 +80,11 @@ impl Metrics {
             short += table.short_of_copies;
             unreachable += table.unreachable;
         }
+        // Only upkeep knows of copies that a worker has lost, or has found damaged.
+        if let Some(upkeep) = &status.upkeep {
+            unreachable = unreachable.max(upkeep.unreachable_segments as usize).min(all);
+            short = short.max(upkeep.short_segments as usize).clamp(unreachable, all);
+        }
         set(&self.segments, "safe", all - short);
         set(&self.segments, "short_of_copies", short - unreachable);
         set(&self.segments, "unreachable", unreachable);

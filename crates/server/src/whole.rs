@@ -68,10 +68,17 @@ impl Gateway {
         })
     }
 
-    /// As [`Self::whole`], for a change. Any rows that it adds are a load with this id.
-    pub async fn change(&self, sql: &str, load_id: &str, caller: &Caller, earshot: Earshot) -> Result<Whole> {
+    /// As [`Self::whole`], for a change. Any rows that it adds are a load with this id. Also returns its words on what it did.
+    pub async fn change(
+        &self,
+        sql: &str,
+        load_id: &str,
+        caller: &Caller,
+        earshot: Earshot,
+    ) -> Result<(Whole, String)> {
         let request = QueryRequest { load_id: Some(load_id.into()), ..QueryRequest::new(sql) };
-        Ok(of_a_change(&self.last_of(request, caller, earshot).await?))
+        let last = self.last_of(request, caller, earshot).await?;
+        Ok((of_a_change(&last), lines_of(&last).next().unwrap_or_default().into()))
     }
 
     pub async fn whole(
@@ -260,10 +267,14 @@ pub fn widely_known(kind: &DataType) -> DataType {
     }
 }
 
+fn lines_of(change: &Update) -> impl Iterator<Item = &str> {
+    let column = change.answer.rows.columns().first().and_then(|column| column.as_string_opt::<i32>());
+    column.into_iter().flatten().flatten()
+}
+
 /// From a result such as "deleted 12 rows". Any further lines are warnings.
 fn of_a_change(last: &Update) -> Whole {
-    let column = last.answer.rows.columns().first().and_then(|column| column.as_string_opt::<i32>());
-    let mut lines = column.into_iter().flatten().flatten();
+    let mut lines = lines_of(last);
     let changed = lines.next().and_then(|result| result.rsplit(' ').nth(1)?.parse().ok());
     let notice = Some(lines.collect::<Vec<_>>().join("; ")).filter(|warnings| !warnings.is_empty());
     Whole { rows: RecordBatch::new_empty(Schema::empty().into()), notice, changed }

@@ -37,6 +37,15 @@ pub fn replace_file(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     sync_folder(dir)
 }
 
+/// The same, for contents that depend on which file they are in.
+pub fn replace_file_with(dir: &Path, name: &str, contents: impl FnOnce(&File) -> Vec<u8>) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+    file.write_all(&contents(file.as_file()))?;
+    file.as_file().sync_all()?;
+    file.persist(dir.join(name))?;
+    sync_folder(dir)
+}
+
 pub(crate) fn synced_draft(dir: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
     let mut file = tempfile::NamedTempFile::new_in(dir)?;
     file.write_all(bytes)?;

@@ -30,7 +30,7 @@ pub use build::{Layout, build_segments};
 pub use cache::Cache;
 pub use columns::Columns;
 pub use disk::NO_ROOM;
-pub use folder::{create_synced_folder, replace_file, sync_folder};
+pub use folder::{create_synced_folder, replace_file, replace_file_with, sync_folder};
 pub use format::stored_integers;
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View};
-use ballpark_cluster::{BackedUpTable, Backup};
+use ballpark_cluster::{BackedUpTable, Backup, ViewsToRestore};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
 use ballpark_storage::{SegmentId, Store};
@@ -162,16 +162,9 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         closed.extend(readers.map(|readers| (name, readers)));
     }
     // A cluster makes this table for itself, within minutes of starting.
-    if names.is_empty()
-        && let Some(at) = tables.iter().position(|table| table.definition.name == QUERY_HISTORY)
-        && client.schema(QUERY_HISTORY).await?.is_some()
-    {
-        println!(
-            "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
-        );
-        tables.remove(at);
-    }
-    for name in tables.iter().map(|table| &table.definition.name) {
+    let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
+    tables.sort_by_key(|table| !may_have_own(&table.definition.name));
+    for name in tables.iter().map(|table| &table.definition.name).filter(|name| !may_have_own(name)) {
         if client.schema(name).await?.is_some() {
             let advice = "drop it, or name the tables to restore";
             return Err(Error::user("table_exists", format!("table {name} already exists; {advice}")));
@@ -186,8 +179,26 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     if !closed.is_empty() {
         client.ask_any_with(Method::PUT, &["access", "readers"], |request| request.json(&closed)).await?;
     }
+    if names.is_empty() && !views.is_empty() {
+        let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
+        let views = ViewsToRestore { views: views.clone(), unread: unread.collect() };
+        let reply = client.ask_any_with(Method::PUT, &["access", "views"], |request| request.json(&views));
+        for name in reply.await?.json::<Vec<String>>().await.map_err(Error::bug)? {
+            let why = "it reads something of this cluster's own that is closed";
+            eprintln!("warning: the view {} is restored closed, since {why}", super::printable_lines(&name));
+        }
+    }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
+        let pass_over = || {
+            println!(
+                "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
+            )
+        };
+        if may_have_own(&definition.name) && client.schema(QUERY_HISTORY).await?.is_some() {
+            pass_over();
+            continue;
+        }
         let name_of =
             |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
         // Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
@@ -218,7 +229,13 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             });
             Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
-        let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
+        let loaded = match client.load(&load, source).await {
+            Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => {
+                pass_over();
+                continue;
+            }
+            loaded => loaded.map_err(|error| error.during(&definition.name))?,
+        };
         println!(
             "Restored {} rows into {}.",
             thousands(loaded.rows),

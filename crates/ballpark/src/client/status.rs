@@ -92,7 +92,7 @@ fn summary(status: &Status) -> Vec<String> {
     lines
 }
 
-fn repair(Status { tables, upkeep, .. }: &Status) -> String {
+fn repair(Status { tables, workers, upkeep, .. }: &Status) -> String {
     let short = tables.iter().map(|table| table.short_of_copies as u64).sum::<u64>();
     let warning = match upkeep {
         None => "No coordinator leads repair just now.".into(),
@@ -101,6 +101,13 @@ fn repair(Status { tables, upkeep, .. }: &Status) -> String {
         }
         Some(upkeep) => match short.max(upkeep.short_segments) {
             0 => return style("Every segment has all its copies.").green().to_string(),
+            short if upkeep.unreachable_segments > 0 && workers.iter().all(|worker| worker.up) => {
+                let lost = upkeep.unreachable_segments;
+                let warning = format!(
+                    "{short} segments are short of copies, and no worker has a sound one of {lost} of them."
+                );
+                return style(warning).red().to_string();
+            }
             short => format!("{short} segments are short of copies, and repair is waiting for a worker."),
         },
     };

@@ -38,11 +38,12 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
-    /// These six are as in [`ballpark_cluster::LoadRequest`].
+    /// These seven are as in [`ballpark_cluster::LoadRequest`].
     pub table_id: Option<u64>,
     pub id_is_random: bool,
     pub since: Option<u64>,
     pub new_files_only: bool,
+    pub files_seen: Option<u64>,
     pub staging: Option<String>,
     pub part_of: Option<String>,
 }

@@ -11,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
@@ -18,6 +19,9 @@ use ballpark_storage::replace_file;
 use serde::{Deserialize, Serialize};
 
 use crate::node::{FirstTokens, cores};
+
+const FILE: &str = "cluster.json";
+const DATA: &str = "data";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -27,8 +31,12 @@ pub struct Manifest {
     pub tokens: FirstTokens,
     pub copies: u32,
     pub nodes: Vec<Node>,
-    #[serde(skip)]
+    /// Written so that a folder can tell that it has been moved or copied.
+    #[serde(default)]
     pub dir: PathBuf,
+    /// The cluster that this is a copy of, until it is first started.
+    #[serde(skip)]
+    pub original: Option<Box<Self>>,
 }
 
 /// In the order in which they are needed.
@@ -94,14 +102,41 @@ fn no_cluster(dir: &Path) -> Error {
 }
 
 impl Manifest {
+    /// The nodes' folders go along with the cluster's, if that has been moved or copied.
     pub fn read(dir: &Path) -> Result<Self> {
-        let path = dir.join("cluster.json");
+        let mut cluster = Self::as_written(dir)?;
+        let dir = std::path::absolute(dir)?;
+        let former = cluster.former_dir(&dir);
+        for node in &mut cluster.nodes {
+            if let Ok(inside) = node.data_dir.strip_prefix(&former) {
+                node.data_dir = dir.join(inside);
+            }
+        }
+        let identity = |dir: &Path| fs::metadata(dir).ok().map(|it| (it.dev(), it.ino()));
+        let original = Self::as_written(&former).ok().filter(|it| it.token == cluster.token);
+        let original = original.filter(|_| identity(&former) != identity(&dir));
+        Ok(Self { dir, original: original.map(|it| Box::new(Self { dir: former, ..it })), ..cluster })
+    }
+
+    /// Earlier releases did not write it. Their nodes' folders show it, unless an operator has put those elsewhere.
+    fn former_dir(&self, now: &Path) -> PathBuf {
+        if !self.dir.as_os_str().is_empty() {
+            return self.dir.clone();
+        }
+        let usual =
+            self.nodes.iter().filter(|node| node.data_dir.ends_with(Path::new(DATA).join(&node.name)));
+        let was_here = |dir: &&Path| dir.join(FILE).exists() || !dir.exists() && now.join(DATA).exists();
+        usual.filter_map(|node| node.data_dir.parent()?.parent()).find(was_here).unwrap_or(now).into()
+    }
+
+    fn as_written(dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE);
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Err(no_cluster(dir)),
             text => text?,
         };
         let malformed = |error| Error::user("bad_settings", format!("{}: {error}", path.display()));
-        Ok(Self { dir: std::path::absolute(dir)?, ..serde_json::from_slice(&text).map_err(malformed)? })
+        serde_json::from_slice(&text).map_err(malformed)
     }
 
     /// Readers see the old text or the new, never a part.
@@ -110,7 +145,7 @@ impl Manifest {
             .with_role(Role::Coordinator)
             .map(|node| format!("http://{}", node.client_address()))
             .collect();
-        Ok(replace_file(&self.dir, "cluster.json", &serde_json::to_vec_pretty(self).map_err(Error::bug)?)?)
+        Ok(replace_file(&self.dir, FILE, &serde_json::to_vec_pretty(self).map_err(Error::bug)?)?)
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
@@ -127,7 +162,7 @@ impl Manifest {
         let number = self.with_role(role).count();
         let name = format!("{}-{number}", role.word());
         let own_host = if role == Role::Worker { format!("host-{number}") } else { format!("{name}-host") };
-        let data_dir = self.dir.join("data").join(&name);
+        let data_dir = self.dir.join(DATA).join(&name);
         self.nodes.push(Node {
             name,
             role,

@@ -196,7 +196,9 @@ impl Up {
         let tokens =
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
-        let mut cluster = Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], dir };
+        let copies = self.copies;
+        let mut cluster =
+            Manifest { urls: vec![], token, tokens, copies, nodes: vec![], dir, original: None };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
@@ -277,6 +279,9 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
 async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
     let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
     let mut claims = Claims::new(&cluster.dir, ports.collect());
+    if let Some(original) = cluster.original.take() {
+        part_from(&original, cluster, &mut claims)?;
+    }
     for &node in nodes {
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
     }
@@ -299,6 +304,32 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
         })
     };
     try_join_all(children?.into_iter().map(ready)).await.map(drop)
+}
+
+/// A copy has its original's keys, and its catalog has that one's addresses. Their nodes must never meet.
+fn part_from(original: &Manifest, copy: &mut Manifest, claims: &mut Claims) -> Result<()> {
+    let refuse = |why: String| {
+        let message = format!("{} is a copy of {}, {why}", copy.dir.display(), original.dir.display());
+        Err(Error::user("copied_cluster", message))
+    };
+    if original.nodes.iter().any(|node| process::is_running(original, node)) {
+        return refuse("which must be down when the copy is first started".into());
+    }
+    let place = |node: &Node| fs::canonicalize(&node.data_dir).ok();
+    let taken: HashSet<_> = original.nodes.iter().filter_map(place).collect();
+    let is_shared = |node: &&Node| place(node).is_some_and(|place| taken.contains(&place));
+    if let Some(node) = copy.nodes.iter().find(is_shared) {
+        return refuse(format!(
+            "and would share the data of {}; copy that too, and edit cluster.json",
+            node.name
+        ));
+    }
+    // Members cannot move, so neither of two such clusters starts while the other runs.
+    for node in copy.nodes.iter_mut().filter(|node| node.role != Role::Catalog) {
+        node.port = claims.claim_any(node.role.ports())?;
+    }
+    claims.release();
+    Ok(())
 }
 
 /// The port that the node had, so that clients find it again, or else a new one.

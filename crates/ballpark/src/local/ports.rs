@@ -58,6 +58,11 @@ impl Claims {
         })
     }
 
+    /// Gives up the claims so far, so that the ports can be claimed again. They stay booked.
+    pub fn release(&mut self) {
+        self.sockets.clear();
+    }
+
     fn claim_among(&mut self, candidates: impl IntoIterator<Item = u16>, count: u16) -> Option<u16> {
         candidates.into_iter().find(|&first| {
             (first..first + count).all(|port| !self.own.contains(&port) && !self.booking(port).exists())

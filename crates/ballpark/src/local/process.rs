@@ -72,10 +72,12 @@ pub fn is_stopping(cluster: &Manifest, node: &Node) -> bool {
         log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
         log.read_to_end(&mut tail).map(|_| String::from_utf8_lossy(&tail).into_owned())
     };
-    let said = |log: &str, word| log.rfind(&format!(r#""level":"INFO","message":"{word}""#));
+    let said = |log: &str, words: &str| log.rfind(&format!(r#""level":"INFO","message":{words}"#));
+    // The last lines may be an earlier process's, if this one logs only warnings.
+    let stopping = format!(r#""stopping","pid":{},"#, node.pid);
     is_pending(node, Signal::SIGTERM)
         || is_pending(node, Signal::SIGINT)
-        || tail().is_ok_and(|log| said(&log, "stopping") > said(&log, "starting"))
+        || tail().is_ok_and(|log| said(&log, &stopping) > said(&log, r#""starting""#))
 }
 
 pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {

@@ -144,7 +144,7 @@ async fn until_stopped(
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    tracing::info!("stopping");
+    tracing::info!(pid = std::process::id(), "stopping");
     shutdown.cancel();
     node.await
 }

@@ -13,13 +13,14 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, mpsc};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::worker;
 use crate::log::embedded::Embedded;
 use crate::log::{Log, Tail};
 use crate::{
     Backend, Catalog, Change, Correction, Definition, HolderChange, Placed, ProjectionChange,
-    ProjectionDefinition, Publication, Settings, Worker, staging_name,
+    ProjectionDefinition, Publication, RestoredReceipt, Settings, Worker, staging_name,
 };
 
 /// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
@@ -56,6 +57,7 @@ pub(super) fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Cha
         segments: vec![segment.clone()],
         provenance: Default::default(),
         new_files_only: false,
+        files_seen: None,
     }
 }
 
@@ -87,6 +89,7 @@ async fn a_projection_of_a_staging_table_goes_with_it() {
         segments,
         provenance,
         new_files_only: true,
+        files_seen: None,
         refreshes,
     };
     catalog.commit(part).await.unwrap();
@@ -108,6 +111,7 @@ async fn a_projection_of_a_staging_table_goes_with_it() {
         table_id: None,
         load_id,
         new_files_only,
+        files_seen: None,
         confirmed,
     };
     catalog.commit(Change::Publish(publication)).await.unwrap();
@@ -178,6 +182,23 @@ async fn the_columns_that_a_load_had_outlast_a_checkpoint() {
     let catalog = open(&dir).await.unwrap();
     let name = |id| catalog.referenced().as_loaded("t", id).unwrap().schema.field(0).name().clone();
     assert_eq!([name("first"), name("second")], ["k", "a"]);
+}
+
+#[tokio::test]
+async fn restored_receipts_outlast_a_checkpoint_from_the_middle_of_their_restore() {
+    let (dir, catalog) = cluster().await;
+    catalog
+        .commit(Change::CreateTable(Definition { name: "other".into(), ..table(DataType::Int64) }))
+        .await
+        .unwrap();
+    let receipts = vec![RestoredReceipt { id: xxh3_128(b"monday"), rows: 5, digest: 0 }];
+    let middle =
+        catalog.commit(Change::Receipts { load_id: "restore".into(), receipts }).await.unwrap().version;
+    catalog.commit(Change::DropTable { name: "other".into() }).await.unwrap();
+    catalog.commit(load(&catalog, Some("restore"), &segment(5, &[0, 2]))).await.unwrap();
+    catalog.forget_unread(Duration::ZERO, Some(middle)).await.unwrap();
+    let catalog = open(&dir).await.unwrap();
+    assert_eq!((catalog.oldest(), catalog.receipt("t", "monday").map(|it| it.rows)), (middle, Some(5)));
 }
 
 /// Loses, in turn, a request and a reply.

@@ -15,7 +15,11 @@ impl Coordinator {
             .await
     }
 
+    /// It may never have been made.
     pub async fn take_back_view(&self, name: &str, view: &View) -> Result<()> {
+        if !self.catalog.latest().await?.views.contains_key(name) {
+            return Ok(());
+        }
         let is_same = |history: &History| history.latest().views.get(name) == Some(view);
         self.drop_if(Change::DropView { name: name.into() }, is_same).await
     }

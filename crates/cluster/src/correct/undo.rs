@@ -2,7 +2,7 @@
 //!
 //! Rows do not say which load brought them, and compaction may since have merged a load's segments with others. But the
 //! catalog's history says what was merged, and keeps the files. So those merges are unwound, newest first, until the load's
-//! own segments are there to be dropped. No row is read, and it can be done for as long as history is kept.
+//! own segments are there to be dropped. The files that come back are checked, and it can be done for as long as history is kept.
 //! Where a correction stands in the way of that, there is a `replay`.
 
 use std::collections::{HashMap, HashSet};
@@ -102,8 +102,9 @@ impl Coordinator {
             undone_load: Some(load_id.into()),
             ..Correction::of(table)
         };
-        // Nothing is cleared away after a failure, since earlier snapshots need these files.
-        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
+        // Nothing is cleared away after a failure, since earlier snapshots need these files. Nobody has looked after them
+        // since they left the table, and they may take the place of the only sound copies of other loads' rows.
+        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition()).distrusting();
         for (id, stored) in wanted.into_iter().filter(|(id, _)| table.segments.get(*id).is_none()) {
             delivery.adopt(&[history.last_seen(id).unwrap_or(stored)], &now);
         }

@@ -334,7 +334,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         refreshes: &[Refresh],
     ) -> Result<Loaded> {
         let change = |snapshot: Arc<Snapshot>| async move {
-            let Identity { id, provenance, new_files_only } = load.clone();
+            let Identity { id, provenance, new_files_only, files_seen } = load.clone();
             Ok(Change::Load {
                 table: self.table.clone(),
                 table_id,
@@ -343,6 +343,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 segments: self.confirm(&snapshot).await?,
                 provenance,
                 new_files_only,
+                files_seen,
                 refreshes: refreshes.to_vec(),
             })
         };

@@ -74,6 +74,7 @@ pub(crate) struct Identity {
     pub id: String,
     pub provenance: Provenance,
     pub new_files_only: bool,
+    pub files_seen: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -167,7 +168,8 @@ impl Coordinator {
                 Rows::Imported(import) => self.import(&import, &table, Some(&delivery)).await?,
             };
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
-            let identity = Identity { id, provenance, new_files_only: request.new_files_only };
+            let LoadRequest { new_files_only, files_seen, .. } = request;
+            let identity = Identity { id, provenance, new_files_only, files_seen };
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;

@@ -27,6 +27,7 @@ pub struct Publish {
     pub since: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
+    pub files_seen: Option<u64>,
     pub replacing: Option<Replacing>,
 }
 
@@ -41,8 +42,17 @@ impl Coordinator {
     /// Like a load, it counts once however often it is repeated.
     pub async fn publish(&self, table: &str, request: Publish) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
-        let Publish { staging, digest, table_id, id_is_random, since, load_id, new_files_only, replacing } =
-            request;
+        let Publish {
+            staging,
+            digest,
+            table_id,
+            id_is_random,
+            since,
+            load_id,
+            new_files_only,
+            files_seen,
+            replacing,
+        } = request;
         let identity = digest.wrapping_add(match &replacing {
             None => 0,
             Some(Replacing::All) => 1,
@@ -61,6 +71,7 @@ impl Coordinator {
                 identity,
                 load_id: load_id.clone(),
                 new_files_only,
+                files_seen,
                 confirmed: Default::default(),
             };
             self.verify_staged(&publication.staging).await?;

@@ -29,6 +29,8 @@ pub struct LoadRequest {
     pub files: BTreeMap<String, String>,
     /// Refuse the load if the table has any of those files already.
     pub new_files_only: bool,
+    /// Refuse it unless the table's list of files still has this digest.
+    pub files_seen: Option<u64>,
     /// The rows are one part of a load, and go into the staging table with this key.
     pub staging: Option<String>,
     /// The id of that load.
@@ -50,6 +52,7 @@ impl Default for LoadRequest {
             schema,
             files,
             new_files_only,
+            files_seen: None,
             staging,
             part_of: None,
         }

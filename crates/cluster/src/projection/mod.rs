@@ -145,6 +145,7 @@ impl Coordinator {
             begun: 0,
             provenance: Default::default(),
             new_files_only: false,
+            files_seen: None,
             refreshes: Vec::new(),
         };
         self.let_projections_catch_up(&table.name).await;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballpark_catalog::{
-    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, RestoredReceipt, Snapshot, Table, is_staging,
+    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, QUERY_HISTORY, RestoredReceipt, Snapshot,
+    Table, is_staging,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -47,6 +48,14 @@ pub struct BackedUpTable {
     pub segments: Vec<String>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct ViewsToRestore {
+    /// As in a [`Backup`].
+    pub views: BTreeMap<String, String>,
+    /// The names that it has closed to everybody, as it does a view that had stopped lending.
+    pub unread: BTreeSet<String>,
+}
+
 impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
@@ -87,18 +96,19 @@ fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
 
 impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
-        let snapshot = self.snapshot_to_read(false).await?;
+        self.snapshot_to_read(false).await?;
+        // The tables must be of the very version that the receipts are of.
+        let history = self.catalog.referenced();
+        let snapshot = history.latest();
         let tables = snapshot
             .tables
             .values()
             .filter(|table| !is_staging(&table.name))
-            .map(|table| {
-                BackedUpTable::of(table, self.catalog.referenced().receipts_of(table.id, snapshot.version))
-            })
+            .map(|table| BackedUpTable::of(table, history.receipts_of(table.id, snapshot.version)))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
-        let unsound = unsound_views(&snapshot);
+        let unsound = unsound_views(snapshot);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),
             false => (name.clone(), snapshot.access.readers_of(name).clone()),
@@ -125,8 +135,44 @@ impl Coordinator {
     }
 
     /// Takes some of a backup's `closed`.
-    pub async fn restore_readers(&self, closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
+    pub async fn restore_readers(&self, mut closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
+        let access = &self.catalog.latest().await?.access;
+        // A name that no grant has named may be closed here too, and gets no reader that it has not.
+        for (name, readers) in &mut closed {
+            let own = access.readers_of(name);
+            readers.retain(|reader| own.contains(PUBLIC) || own.contains(reader));
+        }
         self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
+    }
+
+    /// Comes after the grants, and before any table or view of the backup is made. Whatever the grants say, it closes the views
+    /// that nobody could read, and those that would lend something of this cluster's own. It returns the latter.
+    pub async fn close_views(
+        &self,
+        ViewsToRestore { mut views, unread }: ViewsToRestore,
+    ) -> Result<Vec<String>> {
+        let now = self.catalog.latest().await?;
+        views.retain(|name, _| now.require_unused(name).is_ok());
+        let is_closed = |name: &String| {
+            name != QUERY_HISTORY
+                && now.require_unused(name).is_err()
+                && !now.access.readers_of(name).contains(PUBLIC)
+        };
+        let named = views.iter().map(|(name, sql)| (name, ballpark_plan::names_in(sql))).collect_vec();
+        let mut lending = BTreeSet::new();
+        while let Some((name, _)) = named.iter().find(|(name, names)| {
+            !lending.contains(name) && names.iter().any(|it| lending.contains(it) || is_closed(it))
+        }) {
+            lending.insert(*name);
+        }
+        let relations = views.keys().filter(|name| unread.contains(*name) || lending.contains(name));
+        let relations = relations.cloned().collect_vec();
+        if !relations.is_empty() {
+            let grantees =
+                relations.iter().flat_map(|name| now.access.readers_of(name)).unique().cloned().collect();
+            self.define(Change::Access(AccessChange::Grant { relations, grantees, may_read: false })).await?;
+        }
+        Ok(lending.into_iter().cloned().collect())
     }
 
     /// Takes some of the `receipts` of a backup's table, for the load that is to restore it.

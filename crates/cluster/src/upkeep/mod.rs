@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-pub use self::backup::{BackedUpTable, Backup};
+pub use self::backup::{BackedUpTable, Backup, ViewsToRestore};
 use self::readers::Readers;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;

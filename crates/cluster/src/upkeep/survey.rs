@@ -52,20 +52,12 @@ pub(super) struct Sighting {
     pub listed: usize,
     /// The catalog lists these copies, and the worker does not have them.
     pub missing: BTreeSet<SegmentId>,
-    /// The reverse, sound or not.
-    pub unlisted: BTreeMap<SegmentId, FirstSeen>,
+    /// The reverse, sound or not, with when each was first seen.
+    pub unlisted: BTreeMap<SegmentId, Instant>,
     quarantined: BTreeSet<SegmentId>,
     /// What its cache held, until a sweep has looked at that.
     pub cached: Vec<SegmentId>,
     pub looked_up: Vec<String>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct FirstSeen {
-    pub at: Instant,
-    /// The version at which a sweep first found that neither the history nor a load under way has the file. No later
-    /// snapshot lists it. One after the version at which it was first seen may, since a load's files are seen before it commits.
-    pub orphaned: Option<u64>,
 }
 
 impl Sighting {
@@ -87,7 +79,7 @@ impl Sighting {
     }
 
     /// `listed` is from a snapshot read before the inventory, so a copy that it lists had been written.
-    fn compare(&mut self, inventory: Inventory, listed: &[SegmentId], seen: FirstSeen) {
+    fn compare(&mut self, inventory: Inventory, listed: &[SegmentId], seen: Instant) {
         let mut found: BTreeSet<_> = inventory.segments.into_iter().collect();
         self.missing = listed.iter().copied().filter(|id| !found.remove(id)).collect();
         self.quarantined = inventory.quarantined.into_iter().collect();
@@ -145,7 +137,7 @@ impl<F: Fleet> Steward<'_, F> {
         match reply.ok().filter(|inventory| inventory.holder == worker.holder()) {
             Some(inventory) => {
                 (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
-                sighting.compare(inventory, listed, FirstSeen { at: now, orphaned: None });
+                sighting.compare(inventory, listed, now);
             }
             None => _ = sighting.silent_since.get_or_insert(now),
         }

@@ -103,7 +103,7 @@ impl<F: Fleet> Steward<'_, F> {
         let (survey, now) = (self.survey.lock(), self.fleet.now());
         let answering = survey.workers.iter().filter(|(_, seen)| !seen.is_silent());
         let suspects = answering.filter_map(|(worker, seen)| {
-            let old = seen.unlisted.iter().filter(|(_, first)| now - first.at >= grace);
+            let old = seen.unlisted.iter().filter(|(_, first)| now - **first >= grace);
             let files: Vec<_> = old.map(|(id, _)| *id).collect();
             let taken = seen.taken.filter(|_| !files.is_empty())?;
             Some(Suspects { worker: worker.clone(), taken, files })
@@ -132,16 +132,12 @@ impl<F: Fleet> Steward<'_, F> {
 
     /// Of files that have been through [`Self::acquit`], leaves those that no running query or export can be reading.
     fn spare_for_readers(&self, suspects: &mut Vec<Suspects>, latest: &Snapshot, oldest_read: Option<u64>) {
-        let mut survey = self.survey.lock();
-        for Suspects { worker, files, .. } in suspects.iter_mut() {
-            let mut unlisted = survey.workers.get_mut(worker).map(|seen| &mut seen.unlisted);
-            files.retain(|id| {
-                let Some(first) = unlisted.as_mut().and_then(|all| all.get_mut(id)) else { return false };
-                latest.segment(*id).is_some() || {
-                    let orphaned = *first.orphaned.get_or_insert(latest.version);
-                    oldest_read.is_none_or(|oldest| oldest >= orphaned)
-                }
-            });
+        // The history speaks for the files of every snapshot that it has.
+        if oldest_read.is_none_or(|oldest| oldest >= self.fleet.catalog().oldest()) {
+            return;
+        }
+        for Suspects { files, .. } in suspects.iter_mut() {
+            files.retain(|id| latest.segment(*id).is_some());
         }
         suspects.retain(|suspects| !suspects.files.is_empty());
     }

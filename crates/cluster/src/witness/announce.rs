@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ballpark_catalog::{Reach, Snapshot};
+use ballpark_catalog::{LAPSE, Reach, Snapshot};
 use ballpark_error::Result;
 use ballpark_transport::{Request, Router};
 use futures::future::try_join_all;
@@ -28,6 +28,8 @@ struct Announce {
     from: Join,
     mirror: Reach,
     marks: Marks,
+    /// Its folder has been put back from a copy.
+    is_copy: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ struct Heeded {
     is_misplaced: bool,
     /// For one that should have been told of them, and was away.
     marks: Marks,
+    /// They are those of a coordinator that is serving.
+    are_current: bool,
 }
 
 impl Request for Announce {
@@ -51,7 +55,7 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    async fn heed(&self, Announce { from, mirror, marks }: Announce) -> Result<Heeded> {
+    async fn heed(&self, Announce { from, mirror, marks, is_copy }: Announce) -> Result<Heeded> {
         let worker = &from.worker;
         self.require_own(&from)?;
         // One that the catalog lacks may have been retired, and one with another disk replaced. Neither comes back.
@@ -76,14 +80,17 @@ impl Coordinator {
         {
             *believed = mirror;
         }
+        let standing = self.catalog.standing();
+        let is_serving = standing.is_confirmed() && standing.unread_for() < LAPSE;
         let (snapshot, own) = (self.catalog.known(), self.marks.get());
         let is_owed = own != marks
             && own.cluster == self.catalog.cluster()
             && self.bears_out(&own)
-            && self.markers(&snapshot).iter().any(|marker| marker.name == worker.name);
+            && (is_copy || self.markers(&snapshot).iter().any(|marker| marker.name == worker.name));
         Ok(Heeded {
             is_misplaced: is_misplaced(&snapshot),
             marks: if is_owed { own } else { Marks::default() },
+            are_current: is_copy && is_serving,
         })
     }
 }
@@ -109,12 +116,16 @@ impl WorkerNode {
                 from: self.introduction(),
                 mirror: mirror.unwrap_or_default(),
                 marks: self.marks.get(),
+                is_copy: self.marks.is_copy(),
             };
             let heeded = match announce.from.cluster {
                 Some(_) => self.peers.call(coordinator, &announce).await.unwrap_or_default(),
                 None => Heeded::default(),
             };
-            self.marks.raise(heeded.marks);
+            match heeded.are_current {
+                true => self.marks.bring_up_to(heeded.marks),
+                false => self.marks.raise(heeded.marks),
+            }
             self.marks.write().await;
             if heeded.is_misplaced && !is_joining.swap(true, Relaxed) {
                 // If it fails, the next announcement has the same reply.
@@ -124,7 +135,7 @@ impl WorkerNode {
             // A worker may be given a mirror at any moment.
             for _ in 0..WITHOUT_EVERY.as_millis() / WITH_A_MIRROR_EVERY.as_millis() {
                 sleep(WITH_A_MIRROR_EVERY).await;
-                if self.mirror.reach().await.is_ok_and(|reach| reach.is_some()) {
+                if self.marks.is_copy() || self.mirror.reach().await.is_ok_and(|reach| reach.is_some()) {
                     break;
                 }
             }

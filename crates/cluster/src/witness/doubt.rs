@@ -414,7 +414,7 @@ impl Coordinator {
             // The last entry too, since a coordinator can fork the log without starting again.
             let (known, oldest) = (self.catalog.known().version, self.catalog.oldest());
             let after = known.saturating_sub(1).max(oldest);
-            let (excerpt, disk, marks) = self.order(worker, ReadMirror { after }).await?;
+            let (excerpt, disk, marks, is_copy) = self.order(worker, ReadMirror { after }).await?;
             if excerpt.end() > known && adding.is_none() {
                 adding = Some(self.doubts.adding.read().await);
             }
@@ -439,7 +439,7 @@ impl Coordinator {
             }
             if excerpt.end() <= self.catalog.known().version {
                 self.weigh_word_of(worker, marks).await?;
-                let word = Word { disk: disk.clone(), has_mirror: excerpt.end() > 0 };
+                let word = Word { disk: disk.clone(), has_mirror: excerpt.end() > 0, is_copy };
                 self.doubts.hearing.lock().note(round, worker, word);
                 return Ok(disk);
             }

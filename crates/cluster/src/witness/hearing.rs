@@ -5,7 +5,7 @@
 //! catalog then looks just like one that has lost what only those hosts know.
 //!
 //! Even then it gives the last host a moment. A worker's disk may be as old as the catalog's, as when they share
-//! it, and that cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
+//! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Word {
     pub disk: String,
     pub has_mirror: bool,
+    /// Its folder has been put back from a copy, which may be as old as the catalog.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Default)]
@@ -54,11 +56,13 @@ impl Hearing {
         snapshot.workers.values().filter(|it| !it.retiring && self.word_of(it).is_none()).collect()
     }
 
-    /// Those with another disk, and usual witnesses with no mirror. Their word counts for nothing.
+    /// Those with another disk or a copy of their own, and usual witnesses with no mirror. Their word counts for nothing.
     fn forgetful<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
         let mut forgetful = usual_witnesses(snapshot);
         forgetful.retain(|home| self.word_of(home).is_some_and(|word| !word.has_mirror));
-        let is_wiped = |worker: &&Worker| self.word_of(worker).is_some_and(|word| word.disk != worker.disk);
+        let is_wiped = |worker: &&Worker| {
+            self.word_of(worker).is_some_and(|word| word.is_copy || word.disk != worker.disk)
+        };
         forgetful.extend(snapshot.workers.values().filter(|worker| !worker.retiring).filter(is_wiped));
         forgetful
     }
@@ -99,7 +103,7 @@ mod tests {
         let patience = |mirrors: &[bool]| {
             let mut hearing = Hearing::default();
             for (worker, &has_mirror) in workers.iter().zip(mirrors) {
-                hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror });
+                hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror, is_copy: false });
             }
             hearing.patience(&snapshot)
         };

@@ -4,17 +4,21 @@
 //! its position is also noted by every coordinator and by workers on several hosts. Any one of them that has not been
 //! rolled back then keeps the catalog from serving without it.
 //!
+//! The file also says which file it is, so a worker can tell that its folder has been put back from a copy. It then vouches for
+//! nothing. Only a rollback of the whole file system goes unseen.
+//!
 //! They also note the number of a snapshot that is shown while the witnesses cannot take it. A catalog that loses
 //! that snapshot skips its number.
 
-use std::fs;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ballpark_catalog::{Fingerprint, LAPSE, Snapshot, Worker};
-use ballpark_error::Error;
-use ballpark_storage::replace_file;
+use ballpark_storage::replace_file_with;
 use ballpark_transport::{Request, Router};
 use futures::StreamExt;
 use futures::future::{join_all, ready};
@@ -59,54 +63,83 @@ impl Marks {
 
 /// Whether a node's folder knows of a cluster that has been used.
 pub fn has_marks(dir: &Path) -> bool {
-    dir.join(FILE).exists()
+    dir.join(FILE).exists() && read(dir).is_none_or(|held| held.marks != Marks::default())
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Held {
+    marks: Marks,
+    /// The folder has been put back from a copy, and no coordinator that serves has been heard from since.
+    is_copy: bool,
+}
+
+/// A file's inode, and when it was made if the file system says. No copy has both.
+type Birth = (u64, Option<SystemTime>);
+
+fn birth(file: &File) -> Option<Birth> {
+    file.metadata().ok().map(|it| (it.ino(), it.created().ok()))
+}
+
+/// A file that is damaged says nothing.
+fn read(dir: &Path) -> Option<Held> {
+    let (mut file, mut bytes) = (File::open(dir.join(FILE)).ok()?, Vec::new());
+    file.read_to_end(&mut bytes).ok()?;
+    let (checksum, body) = bytes.split_first_chunk()?;
+    let sound = Some(body).filter(|body| xxh3_64(body) == u64::from_le_bytes(*checksum))?;
+    let (marks, written_to): (Marks, Option<Birth>) = postcard::from_bytes(sound).ok()?;
+    Some(Held { marks, is_copy: written_to != birth(&file) })
 }
 
 pub(crate) struct MarksFile {
     dir: PathBuf,
-    held: Mutex<Marks>,
-    written: Arc<tokio::sync::Mutex<Marks>>,
+    held: Mutex<Held>,
+    written: Arc<tokio::sync::Mutex<Option<Held>>>,
 }
 
 impl MarksFile {
-    /// One that is damaged says nothing.
     pub fn open(dir: &Path) -> Self {
-        let read = || {
-            let bytes = fs::read(dir.join(FILE)).ok()?;
-            let (checksum, body) = bytes.split_first_chunk()?;
-            postcard::from_bytes(body).ok().filter(|_| xxh3_64(body) == u64::from_le_bytes(*checksum))
-        };
-        let marks = read().unwrap_or_default();
-        Self { dir: dir.into(), held: Mutex::new(marks), written: Arc::new(marks.into()) }
+        let found = read(dir);
+        Self { dir: dir.into(), held: Mutex::new(found.unwrap_or_default()), written: Arc::new(found.into()) }
     }
 
     pub(super) fn get(&self) -> Marks {
-        *self.held.lock()
+        self.held.lock().marks
+    }
+
+    /// Whether the folder may lack what this node was told.
+    pub(super) fn is_copy(&self) -> bool {
+        self.held.lock().is_copy
     }
 
     /// In memory, until the next [`Self::write`].
     pub(super) fn raise(&self, news: Marks) {
         let mut held = self.held.lock();
-        *held = held.and(news);
+        held.marks = held.marks.and(news);
+    }
+
+    /// The same, with those of a coordinator that is serving. They make up for whatever a copy lacked.
+    pub(super) fn bring_up_to(&self, news: Marks) {
+        let mut held = self.held.lock();
+        *held = Held { marks: held.marks.and(news), is_copy: false };
     }
 
     pub(super) fn forget(&self) {
-        *self.held.lock() = Marks::default();
+        self.held.lock().marks = Marks::default();
     }
 
     /// A disk that is full or failing holds nothing up: the mirrors are what makes a change safe.
     pub(super) async fn write(&self) {
         let mut written = self.written.clone().lock_owned().await;
-        let (dir, marks) = (self.dir.clone(), self.get());
-        if *written == marks {
+        let (dir, held) = (self.dir.clone(), *self.held.lock());
+        if *written == Some(held) {
             return;
         }
-        let write = move || {
-            let body = postcard::to_stdvec(&marks).map_err(Error::bug)?;
-            replace_file(&dir, FILE, &[&xxh3_64(&body).to_le_bytes()[..], &body].concat())?;
-            *written = marks;
-            Ok::<_, Error>(())
+        let contents = move |file: &File| {
+            let written_to = birth(file).filter(|_| !held.is_copy);
+            let body = postcard::to_stdvec(&(held.marks, written_to)).unwrap_or_default();
+            [&xxh3_64(&body).to_le_bytes()[..], &body].concat()
         };
+        let write = move || replace_file_with(&dir, FILE, contents).map(|()| *written = Some(held));
         if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
             tracing::debug!(%error, "could not note how far the catalog has gone");
         }
@@ -137,7 +170,7 @@ impl Request for ToWorker<ForgetMarks> {
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router
         .call(with(node, |node, request: ToWorker<Marks>| async move {
-            node.marks.raise(request.if_for(&node)?);
+            node.marks.bring_up_to(request.if_for(&node)?);
             node.marks.write().await;
             Ok(())
         }))

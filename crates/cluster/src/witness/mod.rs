@@ -67,8 +67,8 @@ struct ReadMirror {
 
 impl Request for ToWorker<ReadMirror> {
     const METHOD: &'static str = "read_mirror";
-    /// With the identity of the worker's disk, and its marks.
-    type Reply = (Excerpt, String, Marks);
+    /// With the identity of the worker's disk, its marks, and whether its folder has been put back from a copy.
+    type Reply = (Excerpt, String, Marks, bool);
 }
 
 impl Request for ToWorker<Excerpt> {
@@ -93,8 +93,8 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     marks::routes(router, node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
-            let marks = node.marks.get();
-            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk, marks))
+            let (is_copy, marks) = (node.marks.is_copy(), node.marks.get());
+            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk, marks, is_copy))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
             let excerpt = request.if_for(&node)?;

@@ -55,6 +55,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
+        .route("/v1/access/views", put(close_views))
         .route("/v1/loads/{id}/receipts", put(restore_receipts))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
@@ -234,6 +235,18 @@ async fn restore_readers(
     };
     gateway.audit(&caller, "restore", "readers").of(restoring).await?;
     Ok(Json(json!({ "restored": "readers" })))
+}
+
+async fn close_views(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Json<Vec<String>>, Refusal> {
+    let closing = async {
+        caller.require(Role::Admin, "restore grants")?;
+        gateway.coordinator.close_views(load::json_body(body).await?).await
+    };
+    Ok(Json(gateway.audit(&caller, "restore", "views").of(closing).await?))
 }
 
 async fn restore_receipts(

@@ -290,7 +290,7 @@ impl Session {
             audit.refused(error);
         })?;
         *changer = Some(caller.clone());
-        transaction.record((effect, &load_id), gateway, running).await
+        transaction.record((effect, &load_id), gateway, running).await.map(|(whole, _)| whole)
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {

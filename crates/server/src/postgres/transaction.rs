@@ -4,7 +4,7 @@
 //! a transaction too, here called a *batch*: if one fails, its client believes that none has happened. So a change runs only if
 //! it can be taken back, or if it ends its batch, so that nothing can fail after it. Others see it meanwhile.
 
-use ballpark_catalog::{Change, View};
+use ballpark_catalog::{Change, History, View};
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
@@ -29,6 +29,11 @@ enum Added {
         id: u64,
         loads: Vec<String>,
     },
+    /// One that this load was to make, and may have made, though it failed.
+    TableOfLoad {
+        name: String,
+        load_id: String,
+    },
     View {
         name: String,
         view: View,
@@ -43,6 +48,7 @@ enum Added {
 pub enum Effect {
     None,
     NewTable(String),
+    NewTableWithRows(String),
     NewView(String, View),
     NewRows(String),
     /// It corrects or drops a table that the transaction has made, and that nobody else has loaded.
@@ -62,7 +68,7 @@ impl Transaction {
             Statement::Access(_) => Effect::Lasting,
             Statement::Write(write) => match &**write {
                 Write::Nothing { .. } | Write::SameLayout { .. } => Effect::None,
-                Write::Append { table, creates: true, .. } => Effect::NewTable(table.name.clone()),
+                Write::Append { table, creates: true, .. } => Effect::NewTableWithRows(table.name.clone()),
                 Write::Append { table, .. } => Effect::NewRows(table.name.clone()),
                 Write::Correct(plan) if plan.becomes.name == plan.table.name => of_table(&plan.table.name),
                 Write::Define { change: Change::CreateView { name, view, .. }, .. }
@@ -101,13 +107,13 @@ impl Transaction {
         Err(Error::user("unsupported", format!("this would take effect at once, and {why}")))
     }
 
-    /// Runs a statement that has this effect. If it adds rows, it must give them this load id.
+    /// Runs a statement that has this effect. If it adds rows, it must give them this load id. It ends with its words on what it did.
     pub async fn record<T>(
         &mut self,
         (effect, load_id): (Effect, &str),
         gateway: &Gateway,
-        running: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+        running: impl Future<Output = Result<(T, String)>>,
+    ) -> Result<(T, String)> {
         match effect {
             Effect::None | Effect::OfOwnTable => running.await,
             // Rows may be in though the statement fails, as when it is cancelled.
@@ -125,14 +131,27 @@ impl Transaction {
                 running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))
             }
             Effect::NewTable(name) => {
+                let (done, words) = running.await?;
+                // With IF NOT EXISTS it also succeeds if somebody else has made the table meanwhile.
+                if words == format!("created {name}")
+                    && let Some(table) = gateway.coordinator.catalog.known().tables.get(&name)
+                {
+                    self.added.push(Added::Table { name, id: table.id, loads: Vec::new() });
+                }
+                Ok((done, words))
+            }
+            Effect::NewTableWithRows(name) => {
+                self.added.push(Added::TableOfLoad { name: name.clone(), load_id: load_id.into() });
                 let done = running.await?;
-                if let Some(table) = gateway.coordinator.catalog.known().tables.get(&name) {
-                    self.added.push(Added::Table { name, id: table.id, loads: vec![load_id.into()] });
+                if let Some(id) = made_by(&gateway.coordinator.catalog.referenced(), &name, load_id) {
+                    self.added.pop();
+                    self.added.push(Added::Table { name, id, loads: vec![load_id.into()] });
                 }
                 Ok(done)
             }
             Effect::NewView(name, view) => {
-                running.await.inspect(|_| self.added.push(Added::View { name, view }))
+                self.added.push(Added::View { name, view });
+                running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))
             }
             // Unless it is known not to have happened, the rest must stay too: they may be a copy of what it deletes.
             Effect::Lasting => {
@@ -158,8 +177,10 @@ impl Transaction {
             false => Ok(()),
         };
         for added in self.added.iter().rev() {
-            let (Added::Table { name, .. } | Added::View { name, .. } | Added::Rows { table: name, .. }) =
-                added;
+            let (Added::Table { name, .. }
+            | Added::TableOfLoad { name, .. }
+            | Added::View { name, .. }
+            | Added::Rows { table: name, .. }) = added;
             let mut audit = gateway.audit(caller, "rollback", name);
             match audit.of(added.take_back(gateway)).await {
                 // Each of the rest would wait as long.
@@ -176,10 +197,22 @@ impl Added {
         let coordinator = &gateway.coordinator;
         match self {
             Self::Table { name, id, loads } => coordinator.take_back_table(name, *id, loads).await,
+            Self::TableOfLoad { name, load_id } => {
+                coordinator.catalog.latest().await?;
+                let Some(id) = made_by(&coordinator.catalog.referenced(), name, load_id) else {
+                    return Ok(());
+                };
+                coordinator.take_back_table(name, id, std::slice::from_ref(load_id)).await
+            }
             Self::View { name, view } => coordinator.take_back_view(name, view).await,
             Self::Rows { table, load_id } => coordinator.take_back_rows(table, load_id).await,
         }
     }
+}
+
+/// The id of the table, if it has had this load.
+fn made_by(history: &History, table: &str, load_id: &str) -> Option<u64> {
+    history.receipt(table, load_id).and(history.latest().tables.get(table)).map(|table| table.id)
 }
 
 fn changed_nothing(error: &Error) -> bool {

@@ -92,7 +92,7 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
         target: &target,
         load_id,
         replacing,
-        new_files_only: false,
+        files_seen: None,
         has_note: AtomicBool::default(),
         say,
     };
@@ -118,7 +118,8 @@ struct Job<'a> {
     files: Vec<File>,
     load_id: Option<String>,
     replacing: Option<Replacing>,
-    new_files_only: bool,
+    /// For `sync`: the digest of the table's list of files, by which `files` were chosen.
+    files_seen: Option<u64>,
     /// Whether there may be a `note` of its id.
     has_note: AtomicBool,
     say: fn(&str),

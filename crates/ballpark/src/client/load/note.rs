@@ -23,7 +23,7 @@ const ID: &str = "load id";
 impl Job<'_> {
     /// The others can be run again as they are.
     fn needs_note(&self) -> bool {
-        self.load_id.is_none() && !self.new_files_only && !matches!(self.replacing, Some(Replacing::All))
+        self.load_id.is_none() && self.files_seen.is_none() && !matches!(self.replacing, Some(Replacing::All))
     }
 
     /// A command that replaces other rows can use what this one has staged, but is no repeat of it.

@@ -80,7 +80,8 @@ impl Job<'_> {
             shard_key: self.target.shard_key.clone(),
             time_column: self.target.time_column.clone(),
             load_id: Some(id.into()),
-            new_files_only: self.new_files_only,
+            new_files_only: self.files_seen.is_some(),
+            files_seen: self.files_seen,
             staging: None,
             part_of: None,
         };
@@ -130,6 +131,7 @@ impl Courier<'_> {
             load_id: None,
             id_is_random: false,
             new_files_only: true,
+            files_seen: None,
             ..load.clone()
         };
         let outcome = async {
@@ -152,6 +154,7 @@ impl Courier<'_> {
                 since: load.since,
                 load_id,
                 new_files_only,
+                files_seen: load.files_seen,
                 replacing: replacing.clone(),
             };
             let is_noted = self.job.note_id(&load, &self.reading.schema()).await?;

@@ -1,7 +1,7 @@
 //! `ballpark sync`: keeping a table in step with a folder, or with a Delta or Iceberg table.
 //!
 //! The catalog lists the files that a table has had, and adds to the list in the very change that commits their rows. It
-//! refuses a file that is on the list. So this command keeps no state, and may crash, or run twice at once.
+//! refuses it if the list is no longer the one that its files were chosen by. So this command keeps no state, and may crash, or run twice at once.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -117,7 +117,7 @@ async fn catch_up(
         files,
         load_id: None,
         replacing,
-        new_files_only: true,
+        files_seen: Some(loaded.digest_of_files()),
         has_note: false.into(),
         say,
     }

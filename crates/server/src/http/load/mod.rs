@@ -55,6 +55,7 @@ struct Options {
     part_of: Option<String>,
     #[serde(default)]
     new_files_only: bool,
+    files_seen: Option<u64>,
 }
 
 type Given = Result<Query<Options>, QueryRejection>;
@@ -70,6 +71,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         staging,
         part_of,
         new_files_only,
+        files_seen,
     }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
         table,
@@ -82,6 +84,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         staging,
         part_of,
         new_files_only,
+        files_seen,
         ..LoadRequest::default()
     })
 }
