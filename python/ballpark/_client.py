@@ -38,6 +38,7 @@ OUTAGE = 60.0
 #: How often each coordinator is tried before concluding that the cluster is not there.
 LAPS = 3
 EVERY_GROUP = 2**31
+NANOSECONDS = "a parameter has nanoseconds, which would be lost; round it first"
 BATCH_BYTES = 8 << 20
 #: Any other statement may have taken effect though its reply was lost, so it is never sent twice. The comments are
 #: only those whose end is beyond doubt: they hold no other comment, and no lone carriage return.
@@ -135,6 +136,8 @@ class Client:
         if is_pandas:
             data = _with_index(data)
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
+        if is_pandas:
+            _require_whole_dates(data, rows.schema)
         options = {
             "shard_key": shard_key,
             "time_column": time_column,
@@ -288,6 +291,14 @@ def _with_index(frame: Any) -> Any:
     return (frame.droplevel(copies) if copies else frame).reset_index()
 
 
+def _require_whole_dates(frame: Any, schema: pa.Schema) -> None:
+    """Arrow takes a column of objects for dates if the first is one, and cuts the time off the others."""
+    for field, (_, values) in zip(schema, frame.items()):
+        if pa.types.is_date(field.type) and values.dtype == object:
+            if any(isinstance(value, datetime) for value in values.dropna()):
+                raise ValueError(f"the column {field.name!r} has both dates and times; convert it to one")
+
+
 def _read_rows(reply: HTTPResponse, count: int) -> pa.Table:
     """Arrow takes a stream that breaks off between two batches for a whole one."""
     with suppress(pa.ArrowInvalid):
@@ -300,7 +311,14 @@ def _parameter(value: Any) -> Any:
     """JSON cannot tell a date, a decimal or a large integer from other things, so each value has its SQL type."""
     if isinstance(value, (str, type(None), bool)):
         return value
+    if type(value).__module__ == "numpy" and value.dtype.name.endswith("[ns]"):
+        # As they stand, these would become integers.
+        given, value = value, value.astype(f"{value.dtype.kind}8[us]")
+        if (given > value).any():
+            raise ValueError(NANOSECONDS)
     if isinstance(value, datetime):
+        if getattr(value, "nanosecond", 0) > 0:
+            raise ValueError(NANOSECONDS)
         naive = value.astimezone(timezone.utc).replace(tzinfo=None) if value.tzinfo else value
         return {"type": "TIMESTAMP", "value": naive.isoformat()}
     for kind, sql_type in [(int, "BIGINT"), (float, "DOUBLE"), (Decimal, "DECIMAL"), (date, "DATE")]:

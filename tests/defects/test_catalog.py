@@ -413,6 +413,19 @@ def test_up_starts_a_node_that_was_asked_to_stop_and_has_yet_to(up):
     assert cluster.nodes["worker-0"]["pid"] != stopping and count(cluster) == 1000
 
 
+@pytest.mark.parametrize("file, at", [("snap/db", 0), ("wal/*.wal", 40)])
+def test_a_catalog_that_was_down_starts_whichever_one_members_files_are_damaged(up, file, at):
+    cluster = up("--workers 2 --catalog etcd")
+    cluster.load("t", ids(0, 1000))
+    for member in ["catalog-0", "catalog-1", "catalog-2"]:
+        cluster.manage("down")
+        with next(data_dir(cluster, member).glob(f"etcd/member/{file}")).open("r+b") as damaged:
+            damaged.seek(at)
+            damaged.write(b"\x55" * (1 if at else 16384))
+        cluster.manage("up")
+        assert count(cluster) == 1000
+
+
 def test_up_takes_no_node_for_stopping_because_an_earlier_process_said_so(up):
     cluster = up("--workers 1")
     cluster.manage("down")

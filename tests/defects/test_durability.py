@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -289,17 +290,16 @@ def test_a_reader_of_a_later_snapshot_does_not_keep_a_dropped_tables_files(up):
 def test_D05_a_backup_has_the_ids_of_a_table_that_is_dropped_while_it_is_listed(up):
     """Each one's read of the catalog waits 200 ms for a worker that has just been paused."""
     cluster = up("--workers 2 --coordinators 2 --layout fixed")
-    for turn in range(3):
-        cluster.load("t", ids(0, 1000), "--load-id monday")
-        cluster.pause("worker-1")
-        timers = [threading.Timer(0, cluster.run, ["query", "DROP TABLE t"], {"check": False}), threading.Timer(0.4, cluster.resume, ["worker-1"])]
-        for timer in timers:
-            timer.start()
-        time.sleep(0.1)
-        tables = json.load(cluster.http("GET", "/v1/backup"))["tables"]
-        for timer in timers:
-            timer.join()
-        assert all(table["receipts"] for table in tables), turn
+    cluster.load("t", ids(0, 1000), "--load-id monday")
+    cluster.pause("worker-1")
+    with ThreadPoolExecutor(20) as pool:
+        pool.submit(cluster.last, "DROP TABLE t")
+        backups = []
+        for _ in range(15):
+            backups.append(pool.submit(lambda: json.load(cluster.http("GET", "/v1/backup"))))
+            time.sleep(0.03)
+        cluster.resume("worker-1")
+    assert all(table["receipts"] for backup in backups for table in backup.result()["tables"])
 
 
 def test_a_whole_restore_goes_on_if_the_cluster_makes_its_own_history_meanwhile(up):

@@ -1241,6 +1241,51 @@ def test_a_batch_that_is_cancelled_once_its_table_or_view_is_made_leaves_neither
         assert cluster.sql(f"SHOW {kind}S") == []
 
 
+def test_flags_mean_the_same_fields_of_csv_with_no_header_once_there_is_a_table(up, tmp_path):
+    cluster = up(SMALL)
+    cases = {"--rename column0=id": [1, 2, 3], "--skip column0": [2, 3], "--columns column0,column2": [1, 3]}
+    cases |= {"--rename column0=column1,column1=column0": [1, 2, 3], "--rename column0=a --skip column2": [1, 2]}
+    file = write(tmp_path / "day.csv", "1,2,3\n")
+    for n, (flags, row) in enumerate(cases.items()):
+        for _ in range(2):
+            cluster.run("load", f"t{n}", file, "--header", "no", *flags.split())
+        assert cluster.sql(f"SELECT * FROM t{n}") == [row, row]
+    cluster.sql("CREATE TABLE named (a BIGINT, b BIGINT)")
+    cluster.run("load", "named", file, "--header", "no", "--skip", "column2")
+    assert cluster.sql("SELECT * FROM named") == [[1, 2]]
+
+
+def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
+    cluster, file = up(SMALL), tmp_path / "a.parquet"
+    cases = [
+        ("20260101", "--type a=DATE", "2026-01-01"),
+        ("1767225600::BIGINT", "--type a=TIMESTAMP", None),
+        ("5", "--type a=BOOLEAN", None),
+        ("1", "--type a=BOOLEAN", True),
+        ("INTERVAL '14 months 2 days'", "--type a=VARCHAR", None),
+        ("[INTERVAL '14 months 2 days']", "", None),
+        ("'NA'", "--null NA --type a=VARCHAR", "NA"),
+    ]
+    stored = []
+    for n, (value, flags, _) in enumerate(cases):
+        cluster.duckdb.execute(f"COPY (SELECT {value} AS a) TO '{file}'")
+        stored.append(column(cluster, f"SELECT a FROM t{n}") if accepts(cluster, "load", f"t{n}", file, *flags.split()) else None)
+    assert stored == [wanted and [wanted] for *_, wanted in cases]
+
+
+def test_python_cuts_no_time_and_stores_no_period_as_a_number(up):
+    cluster = up(SMALL)
+    client = ballpark.Client(cluster.urls, cluster.token)
+    with pytest.raises(ballpark.Error, match="pandas.period"):
+        client.load("t", pd.DataFrame({"a": pd.Categorical(pd.period_range("2026-01", periods=1, freq="M"))}))
+    with pytest.raises(ValueError, match="both dates and times"):
+        client.load("t", pd.DataFrame({"a": [datetime.date(2026, 1, 1), datetime.datetime(2026, 1, 2, 10)]}))
+    assert client.query("SELECT $1", [np.datetime64("2026-01-02", "ns")]).exact().rows[0][0] == datetime.datetime(2026, 1, 2)
+    for kind in [pd.Timestamp, np.datetime64]:
+        with pytest.raises(ValueError, match="nanoseconds"):
+            client.query("SELECT $1", [kind("2026-01-01 00:00:00.000000001")])
+
+
 def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
     """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. In binary it has a length."""
     cluster = up(SMALL)

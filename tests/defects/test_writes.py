@@ -137,6 +137,23 @@ def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(u
     assert tables(cluster) == {"t": 300_005}
 
 
+@pytest.mark.parametrize("since", ["written again", "merged", "merged with more"])
+def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_count_twice(up, since):
+    cluster = up("--workers 2")
+    command = ("load", "t", *two_parts(cluster))
+    with held(cluster, *command, at=publishing) as (_, release):
+        release(reply=False)
+    for file in (cluster.folder / "source").iterdir():
+        file.unlink()
+    if since == "written again":
+        two_parts(cluster)
+    else:
+        parquet(cluster, "source/merged.parquet", ids(0, 300_000 + (since == "merged with more")))
+    again = cluster.run(*command, check=False)
+    assert count(cluster) == 300_000
+    assert "have other rows" in again.stderr if since == "merged with more" else again.returncode == 0
+
+
 @pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2"], "/publish")])
 def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
     cluster = up("--workers 2")

@@ -136,7 +136,9 @@ pub fn undictionary(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// The name of an extension type whose numbers stand for something else, as a pandas period's 672 does for January 2026.
 pub fn disguise_of(field: &Field) -> Option<&str> {
-    field.extension_type_name().filter(|_| field.data_type().is_numeric())
+    let values =
+        if let DataType::Dictionary(_, values) = field.data_type() { values } else { field.data_type() };
+    field.extension_type_name().filter(|_| values.is_numeric())
 }
 
 fn require_plain(field: &Field) -> Result<()> {

@@ -9,7 +9,7 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -71,6 +71,8 @@ fn disguise_in(field: &Field) -> Option<&str> {
         | DataType::LargeList(inner)
         | DataType::FixedSizeList(inner, _)
         | DataType::Map(inner, _) => disguise_in(inner),
+        // Parquet's is read as this, without its months.
+        DataType::Interval(IntervalUnit::DayTime) => Some("an interval"),
         _ => disguise_of(field),
     }
 }
@@ -143,14 +145,25 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
         cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
     };
     let to = &column.data_type;
-    if values.data_type().is_string() || values.data_type().is_binary() {
+    // A cast would take a number for days or microseconds since 1970. It is read as it would be in CSV.
+    let is_spelled = values.data_type().is_numeric() && to.is_temporal();
+    if values.data_type().is_string() || values.data_type().is_binary() || is_spelled {
         let texts = strictly(&strictly(values, &DataType::LargeUtf8)?, &DataType::Utf8View)?;
+        // Texts that stay texts have NULLs of their own.
+        if *to == DataType::Utf8View {
+            return Ok(texts);
+        }
         let parsed = values::parse(texts.as_string_view().iter(), column);
         return parsed.map_err(|misfit| misfit.error(column));
     }
     let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;
     if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {
         return Err(Error::user("bad_value", "a value is not a whole number"));
+    }
+    if *to == DataType::Boolean
+        && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0
+    {
+        return Err(Error::user("bad_value", "a value is neither 0 nor 1"));
     }
     let infinities = |floats: &ArrayRef| -> Result<usize> {
         let doubles = cast(floats, &DataType::Float64)?;

@@ -68,7 +68,7 @@ pub fn survey(
         nulls: Vec::new(),
     });
     let columns = known.collect_vec();
-    let field_names = columns.iter().map(|column| column.name.clone()).collect();
+    let field_names = field_names(&columns, options);
     let (stored, declared) = (columns.len(), listing.declared.clone());
     let mut reading = Reading { columns, stored, options: options.clone(), declared, field_names };
 
@@ -132,6 +132,21 @@ pub fn survey(
     }
     reading.filter()?;
     Ok(Survey { reading: Arc::new(reading), ..survey })
+}
+
+/// Fields with no header take the table's columns in order, unless the flags pick them by number, as when they made it.
+fn field_names(table: &[Column], options: &Options) -> Vec<String> {
+    let names = table.iter().map(|column| column.name.clone()).collect_vec();
+    let is_displaced = |named: &String| {
+        let number = named.to_lowercase().strip_prefix("column").and_then(|it| it.parse::<usize>().ok());
+        number.is_some_and(|number| find(names.iter(), named) != Some(number).filter(|&at| at < names.len()))
+    };
+    let renamed = options.rename.iter().map(|(old, _)| old);
+    if options.columns.iter().chain(&options.skip).chain(renamed).any(is_displaced) {
+        Vec::new()
+    } else {
+        names
+    }
 }
 
 /// Spread evenly, with the first and the last, since a source's columns change over time.

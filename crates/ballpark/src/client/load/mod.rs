@@ -128,25 +128,33 @@ struct Job<'a> {
 impl Job<'_> {
     async fn run(mut self) -> Result<()> {
         let (began, table) = (Instant::now(), &self.target.table);
-        let mut id = self.load_id.clone().or(self.noted_id().await?);
-        if let Some(noted) = id.as_ref().filter(|_| self.load_id.is_none())
+        let note = self.noted_id().await?;
+        let mut id = self.load_id.clone().or(note.as_ref().map(|(id, _)| id.clone()));
+        let mut is_compared = false;
+        if let Some((noted, its)) = &note
             && let sources = self.client.sources(table, Some(noted)).await?
             && sources.has_load
         {
             (self.say)(&format!(
                 "This command was interrupted before, but its rows are in {table}, as load {noted}."
             ));
-            let is_new = |file: &File| sources.provenance.files.get(file.name()) != Some(&file.version);
-            let has_more = self.files.iter().any(is_new);
-            // A replacement takes all its files, since it deletes what they brought before.
-            self.files.retain(|file| self.replacing.is_some() || is_new(file));
-            if !has_more {
+            let (loaded, listed) = (&sources.provenance.files, File::versions(&self.files));
+            let is_new = |file: &File| loaded.get(file.name()) != Some(&file.version);
+            if !self.files.iter().any(is_new) {
                 self.client.require_safe(table).await?;
                 (self.say)("Nothing was added twice.");
                 return self.drop_note().await;
             }
-            // The note stays, so that this run too can be interrupted.
-            id = None;
+            // The rows of a file that has been written again, or merged into another, may be in already. Only they can tell.
+            is_compared = self.replacing.is_none()
+                && (self.files.iter().any(|file| is_new(file) && loaded.contains_key(file.name()))
+                    || its.files.keys().any(|name| loaded.contains_key(name) && !listed.contains_key(name)));
+            if !is_compared {
+                // A replacement takes all its files, since it deletes what they brought before.
+                self.files.retain(|file| self.replacing.is_some() || is_new(file));
+                // The note stays, so that this run too can be interrupted.
+                id = None;
+            }
         }
         let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         // Reading all the files twice is worth it only when they are at hand.
@@ -155,15 +163,26 @@ impl Job<'_> {
         let depth =
             if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
         let survey = self.survey(depth).await?;
-        let Loaded { rows, repeated, .. } = match self.load(&survey, &id).await {
+        let outcome = match self.load(&survey, &id).await {
             Err(error) if error.code == UNFORESEEN && may_look_again && depth == Depth::Sample => {
                 (self.say)("The first rows were not like the rest, so all are being looked at.");
-                self.load(&self.survey(Depth::Whole).await?, &id).await?
+                self.load(&self.survey(Depth::Whole).await?, &id).await
             }
-            outcome => outcome?,
+            outcome => outcome,
         };
+        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code.as_str() {
+            "load_id_reused" if is_compared => {
+                let message = format!(
+                    "the files have changed since, and have other rows, so nothing was loaded; take the first ones back with \
+                     `ballpark undo` and run this again, or to add all these to them, first DROP TABLE {}",
+                    quoted(&self.note_name())
+                );
+                Error::user("source_changed", message)
+            }
+            _ => error,
+        })?;
         let (rows, seconds) = (thousands(rows), began.elapsed().as_secs_f64());
-        (self.say)(&match repeated && self.load_id.is_some() {
+        (self.say)(&match repeated && (self.load_id.is_some() || is_compared) {
             true => format!("This load's {rows} rows are already in {table}; nothing was added twice."),
             false => format!("Loaded {rows} rows into {table} in {seconds:.1} s, as load {id}."),
         });

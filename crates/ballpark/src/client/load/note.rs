@@ -2,14 +2,16 @@
 //!
 //! That step takes the staging table away. If the command is interrupted while it waits for the answer, running it again
 //! would begin from nothing, under a new id. So the id is first noted in a second, empty staging table, which is dropped
-//! once the user has been told the outcome.
+//! once the user has been told the outcome. It has the load's list of files too.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrow_schema::SchemaRef;
-use ballpark_catalog::staging_name;
+use ballpark_catalog::{Provenance, staging_name};
 use ballpark_cluster::Replacing;
 use ballpark_error::Result;
+use ballpark_lake::File;
 use ballpark_plan::quoted;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,13 +34,18 @@ impl Job<'_> {
         format!("{:012x} end", xxh3_64(command.to_string().as_bytes()) >> 16)
     }
 
-    pub(super) async fn noted_id(&self) -> Result<Option<String>> {
+    pub(super) fn note_name(&self) -> String {
+        staging_name(&self.target.table, &self.note_key())
+    }
+
+    /// With the files of that load.
+    pub(super) async fn noted_id(&self) -> Result<Option<(String, Arc<Provenance>)>> {
         if !self.needs_note() {
             return Ok(None);
         }
-        let note = self.client.sources(&staging_name(&self.target.table, &self.note_key()), None).await?;
+        let note = self.client.sources(&self.note_name(), None).await?;
         self.has_note.store(note.table_id.is_some(), Ordering::Relaxed);
-        Ok(note.provenance.files.get(ID).cloned())
+        Ok(note.provenance.files.get(ID).cloned().map(|id| (id, note.provenance)))
     }
 
     /// Returns whether it made a note.
@@ -46,7 +53,9 @@ impl Job<'_> {
         if !self.needs_note() || self.has_note.swap(true, Ordering::Relaxed) {
             return Ok(false);
         }
-        let schema = naming_files(schema, &[(ID.into(), load.load_id.clone().unwrap_or_default())].into());
+        let mut files = File::versions(&self.files);
+        files.insert(ID.into(), load.load_id.clone().unwrap_or_default());
+        let schema = naming_files(schema, &files);
         let note =
             Load { staging: Some(self.note_key()), load_id: None, id_is_random: false, ..load.clone() };
         let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
@@ -57,7 +66,6 @@ impl Job<'_> {
         if !self.has_note.swap(false, Ordering::Relaxed) {
             return Ok(());
         }
-        let name = staging_name(&self.target.table, &self.note_key());
-        self.client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name))).await
+        self.client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&self.note_name()))).await
     }
 }

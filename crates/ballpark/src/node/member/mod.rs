@@ -9,6 +9,7 @@
 //! - **Without a quorum**, it waits until it can see every member. Those waiting compare their logs and
 //!   start longest first, until a majority runs. That majority includes the longest log of all, which
 //!   has every committed entry even if one disk lied. The rest then find a quorum.
+//! - **A disk on which etcd cannot start** counts as one with no log.
 //! - **If every member is waiting and none has a log**, they found a new catalog.
 //!
 //! The price: with one member gone for good and another restarted, nothing starts until an operator
@@ -16,6 +17,7 @@
 
 mod raft_log;
 mod standing;
+mod trial;
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
@@ -24,7 +26,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::EtcdAccess;
 use ballpark_error::{Error, Result};
@@ -35,12 +37,14 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::raft_log::log_end;
+use self::raft_log::{LogEnd, log_end};
 use self::standing::{Standing, next_standing};
 use super::credentials::CATALOG_FOLDER;
 use super::{NodeFlags, catalog_access, listen, occupy, start_logging};
 
 const PATIENCE: Duration = Duration::from_millis(700);
+/// A disk on which etcd could not start may only have been full.
+const TRY_DISK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct MemberCommand {
@@ -128,7 +132,7 @@ impl MemberCommand {
         // Found out now, and not after this member's data has been deleted.
         Command::new(&self.etcd_program).arg("--version").output().map_err(|error| self.cannot_run(error))?;
 
-        let log = log_end(&self.etcd_dir())?;
+        let log = if self.trust_disk { log_end(&self.etcd_dir())? } else { self.usable_log().await? };
         let standing = Arc::new(Mutex::new(Standing::Waiting(log)));
         let told = standing.clone();
         let router = Router::new().call(move |AskStanding| std::future::ready(Ok(*told.lock())));
@@ -156,6 +160,13 @@ impl MemberCommand {
         self.node.data_dir.join("etcd")
     }
 
+    async fn usable_log(&self) -> Result<Option<LogEnd>> {
+        let (program, dir) = (&self.etcd_program, self.etcd_dir());
+        let is_usable =
+            log_end(&dir)?.is_some() && trial::can_start(program, &self.node.data_dir, &dir).await?;
+        if is_usable { log_end(&dir) } else { Ok(None) }
+    }
+
     /// Returns when etcd may start: with the members to join as a stranger, or else on what the disk holds.
     async fn wait_for_turn(
         &self,
@@ -164,8 +175,12 @@ impl MemberCommand {
         peers: &Peers,
     ) -> Result<Option<Vec<Member>>> {
         let access = catalog_access(&self.node.credentials, Vec::new())?;
-        let mut logged = Vec::new();
+        let (mut logged, mut tried) = (Vec::new(), Instant::now());
         loop {
+            if tried.elapsed() > TRY_DISK_EVERY && *standing.lock() == Standing::Waiting(None) {
+                let log = self.usable_log().await?;
+                (*standing.lock(), tried) = (Standing::Waiting(log), Instant::now());
+            }
             let mut all = join_all(self.members.iter().map(|member| standing_of(member, peers))).await;
             all[me] = *standing.lock();
             let next = next_standing(me, &all);

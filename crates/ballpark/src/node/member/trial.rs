@@ -1,0 +1,60 @@
+//! Whether etcd can start on a member's disk.
+//!
+//! A member that reports the longest log is waited for by the others. If etcd then finds its files damaged, nobody is left to
+//! say so, since the member has become that etcd. So etcd is first run on them with no keys, and so out of the others' reach.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use super::ETCD_FLAGS;
+
+/// What etcd logs once it has read its files.
+const HAS_STARTED: &str = "now serving";
+/// One that is still running by then is given the benefit of the doubt.
+const FAILS_WITHIN: Duration = Duration::from_secs(5);
+/// Sockets in the member's folder. etcd wants their names to have a port.
+const SOCKETS: [&str; 2] = ["trial:1", "trial:2"];
+
+pub async fn can_start(program: &Path, data_dir: &Path, etcd_dir: &Path) -> Result<bool> {
+    let [clients, peers] = SOCKETS;
+    // It runs in another folder, where a relative path would mean something else.
+    let program =
+        if program.components().count() > 1 { std::path::absolute(program)? } else { program.into() };
+    let mut etcd = Command::new(program);
+    etcd.current_dir(data_dir).arg("--data-dir").arg(std::path::absolute(etcd_dir)?).args(ETCD_FLAGS).args([
+        format!("--listen-client-urls=unix://{clients}"),
+        format!("--advertise-client-urls=unix://{clients}"),
+        format!("--listen-peer-urls=unix://{peers}"),
+        "--log-level=info".into(),
+    ]);
+    // If this process is killed, etcd ends at its next line, which nobody reads.
+    let mut etcd =
+        etcd.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    let mut lines = BufReader::new(etcd.stderr.take().expect("it is piped")).lines();
+    let mut complaint = None;
+    let starts = async {
+        while let Ok(Some(line)) = lines.next_line().await {
+            if line.contains(HAS_STARTED) {
+                return true;
+            }
+            if ["panic", "fatal"].iter().any(|word| line.contains(word)) {
+                complaint.get_or_insert(line);
+            }
+        }
+        false
+    };
+    let starts = timeout(FAILS_WITHIN, starts).await.unwrap_or(true);
+    etcd.kill().await?;
+    SOCKETS.iter().for_each(|socket| _ = fs::remove_file(data_dir.join(socket)));
+    if !starts {
+        tracing::warn!(complaint, "etcd cannot start on this disk, so it counts as an empty one");
+    }
+    Ok(starts)
+}

@@ -1,0 +1,105 @@
+//! Copying the segments that have left their tables, for as long as an undo or a resumed query may need them.
+//!
+//! The catalog does not record where these go. They are put on their partition's homes, which is where an undo has them kept,
+//! and the sweep spares any copy of a file that the history has.
+
+use std::sync::Arc;
+
+use ballpark_catalog::{Snapshot, Stored, Worker};
+use ballpark_storage::SegmentId;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+
+use super::repair::{LEAST_CHARGE_BYTES, MENDS_AT_ONCE};
+use super::{Steward, UpkeepStatus};
+use crate::Located;
+use crate::copies::{Fleet, Keep, home_partition};
+
+/// One copy that is to be made.
+pub(crate) struct Spare {
+    from: Located,
+    to: String,
+    bytes: u64,
+}
+
+impl<F: Fleet> Steward<'_, F> {
+    /// Adds them to the status. Dropped tables and projections are left out, since nothing brings those back.
+    pub fn plan_spares(&self, status: &mut UpkeepStatus) -> Vec<Spare> {
+        let history = self.fleet.catalog().referenced();
+        let (snapshot, survey, now) = (history.latest(), self.survey.lock(), self.fleet.now());
+        let (unlisted, wanted) = (survey.spares(), snapshot.homes_among(0, |_| true).len());
+        let hosts = |names: &[&String]| {
+            names.iter().filter_map(|name| snapshot.workers.get(*name)).map(|it| &it.host).unique().count()
+        };
+        let mut spares = Vec::new();
+        for (id, last) in history.departed() {
+            let mut sources = unlisted.get(&id).cloned().unwrap_or_default();
+            if hosts(&sources) >= wanted {
+                continue;
+            }
+            let Some((name, stored)) = in_a_table(id, last, snapshot) else { continue };
+            // An inventory from before it left shows it as listed.
+            let still_has = |name: &&String| {
+                let seen = survey.workers.get(*name).filter(|seen| seen.version <= last.version);
+                seen.is_some_and(|seen| !seen.is_silent() && !seen.missing.contains(&id))
+            };
+            sources.extend(stored.holders.iter().filter(still_has));
+            if sources.is_empty() || hosts(&sources) >= wanted {
+                continue;
+            }
+            let seen = |worker: &Worker| survey.workers.get(&worker.name);
+            let is_present = |worker: &Worker| seen(worker).is_some_and(|it| !it.is_away(now, self.options.away_after));
+            let can_take = |worker: &&Worker| {
+                let has_room = |room| room >= stored.info.bytes;
+                !sources.contains(&&worker.name)
+                    && seen(worker).is_some_and(|it| !it.is_silent() && !it.is_full(now) && it.room.is_some_and(has_room))
+            };
+            let partition = home_partition(name, stored.info.partition, snapshot.partitions);
+            let before = spares.len();
+            spares.extend(snapshot.homes_among(partition, is_present).into_iter().filter(can_take).map(|home| Spare {
+                from: Located::on(id, sources.iter().copied(), snapshot),
+                to: home.name.clone(),
+                bytes: stored.info.bytes,
+            }));
+            status.short_segments += u64::from(spares.len() > before);
+        }
+        status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
+        spares
+    }
+
+    /// Sends each worker a second's worth.
+    pub async fn make_spares(&self, spares: Vec<Spare>) {
+        let snapshot = self.fleet.catalog().known();
+        let by_worker = spares.into_iter().into_group_map_by(|spare| spare.to.clone()).into_values();
+        let due = by_worker.flat_map(|spares| {
+            spares.into_iter().scan(0, |sent, spare| {
+                let has_time = *sent < self.options.bytes_per_second;
+                *sent += spare.bytes.max(LEAST_CHARGE_BYTES);
+                has_time.then_some(spare)
+            })
+        });
+        let making: Vec<_> = due.map(|spare| self.make_spare(spare, &snapshot)).collect();
+        stream::iter(making).buffer_unordered(MENDS_AT_ONCE).count().await;
+    }
+
+    async fn make_spare(&self, Spare { from, to, .. }: Spare, snapshot: &Snapshot) {
+        let (Some(worker), id) = (snapshot.workers.get(&to), from.id) else { return };
+        let keep = Keep { segments: vec![from], distrust: false, is_optional: true };
+        if self.ask_to_keep(worker, id, &keep).await
+            && let Some(seen) = self.survey.lock().workers.get_mut(&to)
+        {
+            seen.note_spare(id, self.fleet.now());
+        }
+    }
+}
+
+/// The present name of the table that had the segment `then`, and the segment.
+fn in_a_table<'a>(
+    id: SegmentId,
+    then: &'a Snapshot,
+    now: &'a Snapshot,
+) -> Option<(&'a String, &'a Arc<Stored>)> {
+    let (table, stored) = then.tables.values().find_map(|table| Some((table.id, table.segments.get(id)?)))?;
+    let table = now.tables.values().find(|it| it.id == table && it.segments.get(id).is_none())?;
+    Some((&table.name, stored))
+}
