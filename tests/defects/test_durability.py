@@ -346,6 +346,19 @@ def test_an_undo_checks_the_files_from_before_a_merge_that_it_brings_back(up):
     assert cluster.sql("SELECT COUNT(DISTINCT noise), COUNT(DISTINCT id) FROM t", seconds=30) == [[3000, 3000]]
 
 
+def test_replaced_rows_come_back_though_every_disk_has_been_replaced_in_turn_since(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    replaced = set(copies_by_segment(cluster))
+    cluster.load("t", ids(0, 1), "--replace --load-id oops")
+    for name in ["worker-0", "worker-1"]:
+        destroy(cluster, name)
+        cluster.start(name)
+        eventually(lambda: all(len(copies_by_segment(cluster).get(file, ())) == 2 for file in replaced), 40)
+    cluster.run("undo", "t", "oops")
+    assert count(cluster) == 1000
+
+
 def test_a_segment_whose_every_copy_is_damaged_is_not_called_safe(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("t", ids(0, 1000))

@@ -1286,6 +1286,32 @@ def test_python_cuts_no_time_and_stores_no_period_as_a_number(up):
             client.query("SELECT $1", [kind("2026-01-01 00:00:00.000000001")])
 
 
+def test_a_batch_that_is_cancelled_while_a_statement_commits_leaves_no_row(up):
+    """It is a race, so there are many tries, spread over the time that a batch takes."""
+    cluster = up("--workers 2 --partitions 1 --layout fixed")
+    cluster.sql("CREATE TABLE t (n BIGINT)")
+    cluster.sql("CREATE TABLE timed (n BIGINT)")
+
+    def work(first):
+        with postgres(cluster) as connection:
+            began = time.monotonic()
+            for _ in range(5):
+                connection.execute("INSERT INTO timed VALUES (1)")
+            takes = (time.monotonic() - began) / 5
+        for n in range(first, 400, 4):
+            with postgres(cluster) as connection:
+                cancel = threading.Timer(takes * n / 400, connection.cancel)
+                cancel.start()
+                with pytest.raises(psycopg.Error) as failure:
+                    connection.execute(f"INSERT INTO t VALUES ({n}); SELECT nope")
+                cancel.join()
+            assert failure.value.sqlstate != "40003"
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(work, range(4)))
+    assert cluster.sql("SELECT * FROM t") == []
+
+
 def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
     """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. In binary it has a length."""
     cluster = up(SMALL)

@@ -1,5 +1,6 @@
 //! One coordinator's door to the catalog: reading the log up to its end, and appending to it.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
+/// A withdrawn load has been cancelled, and goes on for a moment only. Fewer than this are ever under way at once.
+const MOST_WITHDRAWN: usize = 4096;
 
 #[derive(Clone)]
 pub enum Backend {
@@ -72,6 +75,8 @@ pub struct Catalog {
     turn: tokio::sync::Mutex<()>,
     /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
     mending: tokio::sync::Mutex<()>,
+    /// The ids of the last loads that have been withdrawn.
+    withdrawn: parking_lot::Mutex<VecDeque<String>>,
 }
 
 impl Catalog {
@@ -119,8 +124,8 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        let (turn, mending) = Default::default();
-        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending }
+        let (turn, mending, withdrawn) = Default::default();
+        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending, withdrawn }
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
@@ -308,6 +313,18 @@ impl Catalog {
         self.append(change, true).await
     }
 
+    /// Once this returns, every commit that has been dropped is in [`Self::known`] or never will be. So is the load with this
+    /// id, even if it has yet to be offered here.
+    pub async fn settle(&self, withdrawn_load: Option<&str>) -> Result<()> {
+        if let Some(id) = withdrawn_load {
+            let mut withdrawn = self.withdrawn.lock();
+            withdrawn.truncate(MOST_WITHDRAWN - 1);
+            withdrawn.push_front(id.into());
+        }
+        // An offer is good only for the version that it names, and this entry has that one or a later one.
+        self.commit(Change::Sweep { horizon: 0 }).await.map(drop)
+    }
+
     /// As [`Self::commit`], with one more rule.
     pub async fn commit_if(
         &self,
@@ -336,6 +353,10 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
+            if matches!(&entry.change, Change::Load { load_id: Some(id), .. } if self.withdrawn.lock().contains(id))
+            {
+                return Err(Error::user("cancelled", "the load was cancelled"));
+            }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;

@@ -167,6 +167,11 @@ impl History {
         self.departed.contains_key(id) || self.latest().segment(*id).is_some()
     }
 
+    /// The segments that have left the catalog, each with the last snapshot that has it. Some may have come back since.
+    pub fn departed(&self) -> impl Iterator<Item = (SegmentId, &Snapshot)> {
+        self.departed.iter().filter_map(|(id, last)| Some((*id, &*self.version(*last)?.snapshot)))
+    }
+
     fn last(&self) -> &Version {
         self.versions.back().expect("a history is never empty")
     }

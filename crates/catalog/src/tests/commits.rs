@@ -201,6 +201,14 @@ async fn restored_receipts_outlast_a_checkpoint_from_the_middle_of_their_restore
     assert_eq!((catalog.oldest(), catalog.receipt("t", "monday").map(|it| it.rows)), (middle, Some(5)));
 }
 
+#[tokio::test]
+async fn a_load_that_has_been_withdrawn_does_not_go_in() {
+    let (_dir, catalog) = cluster().await;
+    let late = load(&catalog, Some("late"), &segment(5, &[0, 2]));
+    catalog.settle(Some("late")).await.unwrap();
+    assert_eq!(catalog.commit(late).await.unwrap_err().code, "cancelled");
+}
+
 /// Loses, in turn, a request and a reply.
 struct Lossy(Embedded, AtomicUsize);
 

@@ -1,6 +1,6 @@
 //! Taking back what a PostgreSQL client's transaction has added. Others could see it meanwhile, and nothing of theirs may go with it.
 
-use ballpark_catalog::{Change, History, View};
+use ballpark_catalog::{Change, History, Snapshot, View};
 use ballpark_error::{Error, Result};
 
 use crate::Coordinator;
@@ -17,6 +17,9 @@ impl Coordinator {
 
     /// It may never have been made.
     pub async fn take_back_view(&self, name: &str, view: &View) -> Result<()> {
+        if !self.catalog.known().views.contains_key(name) {
+            self.catalog.settle(None).await?;
+        }
         if !self.catalog.latest().await?.views.contains_key(name) {
             return Ok(());
         }
@@ -24,13 +27,29 @@ impl Coordinator {
         self.drop_if(Change::DropView { name: name.into() }, is_same).await
     }
 
-    /// The load may never have gone in, and its table may have another name by now.
     pub async fn take_back_rows(&self, table: &str, load_id: &str) -> Result<()> {
-        let table = self.name_now(table, None, (load_id, true), &*self.catalog.latest().await?);
-        match self.catalog.receipt(&table, load_id) {
-            Some(_) => self.undo_load(&table, load_id).await.map(drop),
-            None => Ok(()),
+        let Some((table, _)) = self.withdraw(table, load_id).await? else { return Ok(()) };
+        self.undo_load(&table, load_id).await.map(drop)
+    }
+
+    /// Of a table that this load was to make.
+    pub async fn take_back_table_of(&self, name: &str, load_id: &str) -> Result<()> {
+        let Some((_, id)) = self.withdraw(name, load_id).await? else { return Ok(()) };
+        self.take_back_table(name, id, &[load_id.into()]).await
+    }
+
+    /// The present name and the id of the table that has had the load. If none has, none will, though its commit was under way.
+    async fn withdraw(&self, table: &str, load_id: &str) -> Result<Option<(String, u64)>> {
+        let find = |now: &Snapshot| {
+            let name = self.name_now(table, None, (load_id, true), now);
+            self.catalog.receipt(&name, load_id)?;
+            now.tables.get(&name).map(|table| (name, table.id))
+        };
+        if let Some(found) = find(&*self.catalog.latest().await?) {
+            return Ok(Some(found));
         }
+        self.catalog.settle(Some(load_id)).await?;
+        Ok(find(&self.catalog.known()))
     }
 
     async fn drop_if(&self, change: Change, is_untouched: impl Fn(&History) -> bool) -> Result<()> {

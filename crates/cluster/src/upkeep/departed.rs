@@ -48,19 +48,24 @@ impl<F: Fleet> Steward<'_, F> {
                 continue;
             }
             let seen = |worker: &Worker| survey.workers.get(&worker.name);
-            let is_present = |worker: &Worker| seen(worker).is_some_and(|it| !it.is_away(now, self.options.away_after));
+            let is_present =
+                |worker: &Worker| seen(worker).is_some_and(|it| !it.is_away(now, self.options.away_after));
             let can_take = |worker: &&Worker| {
                 let has_room = |room| room >= stored.info.bytes;
                 !sources.contains(&&worker.name)
-                    && seen(worker).is_some_and(|it| !it.is_silent() && !it.is_full(now) && it.room.is_some_and(has_room))
+                    && seen(worker).is_some_and(|it| {
+                        !it.is_silent() && !it.is_full(now) && it.room.is_some_and(has_room)
+                    })
             };
             let partition = home_partition(name, stored.info.partition, snapshot.partitions);
             let before = spares.len();
-            spares.extend(snapshot.homes_among(partition, is_present).into_iter().filter(can_take).map(|home| Spare {
-                from: Located::on(id, sources.iter().copied(), snapshot),
-                to: home.name.clone(),
-                bytes: stored.info.bytes,
-            }));
+            spares.extend(snapshot.homes_among(partition, is_present).into_iter().filter(can_take).map(
+                |home| Spare {
+                    from: Located::on(id, sources.iter().copied(), snapshot),
+                    to: home.name.clone(),
+                    bytes: stored.info.bytes,
+                },
+            ));
             status.short_segments += u64::from(spares.len() > before);
         }
         status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();

@@ -3,6 +3,7 @@
 //! - `survey`: what each worker really has, and who has stayed away.
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
+//! - `departed`: copying what only the history has.
 //! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
@@ -16,6 +17,7 @@
 
 mod backup;
 mod compact;
+mod departed;
 mod grow;
 mod readers;
 mod repair;
@@ -190,9 +192,14 @@ impl Coordinator {
         let repair = || async {
             steward.survey().await;
             let status = self.upkeep.status.lock().clone().unwrap_or_default();
-            let repairs = steward.plan_repairs(&status);
+            let mut repairs = steward.plan_repairs(&status);
+            let spares = steward.plan_spares(&mut repairs.status);
             *self.upkeep.status.lock() =
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
+            // The tables' own segments come first.
+            if repairs.is_idle() {
+                steward.make_spares(spares).await;
+            }
             steward.repair(repairs).await
         };
         let sweep = || steward.sweep(grace, self.in_use());

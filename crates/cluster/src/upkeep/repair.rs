@@ -25,9 +25,9 @@ use super::{Steward, UpkeepStatus};
 use crate::Located;
 use crate::copies::{Fleet, Keep, home_partition};
 
-const MENDS_AT_ONCE: usize = 32;
+pub(super) const MENDS_AT_ONCE: usize = 32;
 /// So that a pass over very small segments still ends soon.
-const LEAST_CHARGE_BYTES: u64 = 512 << 10;
+pub(super) const LEAST_CHARGE_BYTES: u64 = 512 << 10;
 
 pub(crate) struct Repairs {
     pub status: UpkeepStatus,
@@ -45,6 +45,12 @@ struct Mend {
     /// The holders to drop if every one of `targets` keeps it.
     surplus: Vec<String>,
     is_optional: bool,
+}
+
+impl Repairs {
+    pub fn is_idle(&self) -> bool {
+        self.mends.is_empty()
+    }
 }
 
 impl Mend {
@@ -235,7 +241,7 @@ impl<F: Fleet> Steward<'_, F> {
         is_news.then_some(HolderChange { segment, gained, lost })
     }
 
-    async fn ask_to_keep(&self, worker: &Worker, segment: SegmentId, keep: &Keep) -> bool {
+    pub(super) async fn ask_to_keep(&self, worker: &Worker, segment: SegmentId, keep: &Keep) -> bool {
         let reply = self.fleet.call(worker, keep).await;
         let mut survey = self.survey.lock();
         let sighting = survey.workers.entry(worker.name.clone()).or_default();

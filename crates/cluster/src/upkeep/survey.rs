@@ -48,6 +48,8 @@ pub(super) struct Sighting {
     /// The bytes that optional work may still put on its disk.
     pub room: Option<u64>,
     pub taken: Option<Stamp>,
+    /// Of the snapshot that the last inventory was compared with.
+    pub version: u64,
     /// How many copies the catalog listed at the last inventory.
     pub listed: usize,
     /// The catalog lists these copies, and the worker does not have them.
@@ -71,6 +73,12 @@ impl Sighting {
 
     pub fn is_full(&self, now: Instant) -> bool {
         self.found_full.is_some_and(|found| now - found < FULL_FOR)
+    }
+
+    /// It has just been given a copy that the catalog does not list.
+    pub fn note_spare(&mut self, id: SegmentId, now: Instant) {
+        self.quarantined.remove(&id);
+        self.unlisted.insert(id, now);
     }
 
     fn is_due(&self, worker: &Worker, now: Instant, period: Duration) -> bool {
@@ -107,7 +115,8 @@ impl<F: Fleet> Steward<'_, F> {
                     .and_modify(|listed| listed.extend(alike.iter().map(|stored| stored.info.id)));
             }
         }
-        let asked: Vec<_> = due.iter().map(|worker| self.sight(worker, &listed[&worker.name])).collect();
+        let asked: Vec<_> =
+            due.iter().map(|worker| self.sight(worker, &listed[&worker.name], snapshot.version)).collect();
         stream::iter(asked).buffer_unordered(INVENTORIES_AT_ONCE).collect().await
     }
 
@@ -128,7 +137,7 @@ impl<F: Fleet> Steward<'_, F> {
         due
     }
 
-    async fn sight(&self, worker: &Worker, listed: &[SegmentId]) {
+    async fn sight(&self, worker: &Worker, listed: &[SegmentId], version: u64) {
         let reply = self.fleet.call(worker, &TakeInventory).await;
         let now = self.fleet.now();
         let mut survey = self.survey.lock();
@@ -138,6 +147,7 @@ impl<F: Fleet> Steward<'_, F> {
             Some(inventory) => {
                 (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
                 sighting.compare(inventory, listed, now);
+                sighting.version = version;
             }
             None => _ = sighting.silent_since.get_or_insert(now),
         }

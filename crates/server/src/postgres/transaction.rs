@@ -4,7 +4,7 @@
 //! a transaction too, here called a *batch*: if one fails, its client believes that none has happened. So a change runs only if
 //! it can be taken back, or if it ends its batch, so that nothing can fail after it. Others see it meanwhile.
 
-use ballpark_catalog::{Change, History, View};
+use ballpark_catalog::{Change, View};
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
@@ -142,8 +142,11 @@ impl Transaction {
             }
             Effect::NewTableWithRows(name) => {
                 self.added.push(Added::TableOfLoad { name: name.clone(), load_id: load_id.into() });
-                let done = running.await?;
-                if let Some(id) = made_by(&gateway.coordinator.catalog.referenced(), &name, load_id) {
+                let done =
+                    running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))?;
+                let history = gateway.coordinator.catalog.referenced();
+                if let Some(table) = history.receipt(&name, load_id).and(history.latest().tables.get(&name)) {
+                    let id = table.id;
                     self.added.pop();
                     self.added.push(Added::Table { name, id, loads: vec![load_id.into()] });
                 }
@@ -197,22 +200,11 @@ impl Added {
         let coordinator = &gateway.coordinator;
         match self {
             Self::Table { name, id, loads } => coordinator.take_back_table(name, *id, loads).await,
-            Self::TableOfLoad { name, load_id } => {
-                coordinator.catalog.latest().await?;
-                let Some(id) = made_by(&coordinator.catalog.referenced(), name, load_id) else {
-                    return Ok(());
-                };
-                coordinator.take_back_table(name, id, std::slice::from_ref(load_id)).await
-            }
+            Self::TableOfLoad { name, load_id } => coordinator.take_back_table_of(name, load_id).await,
             Self::View { name, view } => coordinator.take_back_view(name, view).await,
             Self::Rows { table, load_id } => coordinator.take_back_rows(table, load_id).await,
         }
     }
-}
-
-/// The id of the table, if it has had this load.
-fn made_by(history: &History, table: &str, load_id: &str) -> Option<u64> {
-    history.receipt(table, load_id).and(history.latest().tables.get(table)).map(|table| table.id)
 }
 
 fn changed_nothing(error: &Error) -> bool {
