@@ -17,4 +17,6 @@ It is now refused, and a ROLLBACK that leaves something must still fail.
 **Cost.** Two DROPs, GRANTs, UPDATEs or DELETEs in one message or batch are refused, and so is `DROP TABLE t; CREATE TABLE t ...` if there is a `t`. GRANT and
 the DROP of an empty table or a view need autocommit. A change is planned twice. There is no isolation, and a coordinator that is killed takes nothing back.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent some 35 batches, with other verbs, comments, COMMIT and BEGIN in the middle, and had another
+client load, replace, rename and drop the new table. Those held, though another's UPDATE of the new table does go with it. But [a rollback could drop
+another's table, and a cancel could leave a change](bug-a-rollback-and-a-race.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran CREATE, INSERT, DROP, `load`, `undo` and `backup` with both outputs on /dev/full. All exited 0.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded partitions of NULL texts, numbers and dates, and of the empty text. The rows were those that
+deltalake reads.

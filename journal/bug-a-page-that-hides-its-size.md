@@ -11,4 +11,5 @@ Counts that lie inside a page's own encoding are not checked.
 
 **Cost.** Pages in those three codecs are decompressed twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded sound files in five codecs and both versions of page, and all were read rightly. No further
+header was forged.

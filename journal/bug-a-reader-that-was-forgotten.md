@@ -13,4 +13,5 @@ history after it was last seen: for 5 s at least, or 30 s if its coordinator is 
 **Cost.** A reader holds the log back, by 10,000 entries at most, and replaced files stay for up to one more history after it ends. A coordinator that is
 paused for longer than the history, 15 minutes by default, is taken for lost, and its export can still break off.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it dropped a table while queries and changes went on. Its space came back [a whole history
+late](bug-space-kept-for-later-readers.md). Resuming was not attacked.

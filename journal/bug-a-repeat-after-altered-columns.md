@@ -12,4 +12,6 @@ cannot be compared, since a digest is of whole rows, and are still refused. So i
 
 **Cost.** A checkpoint has one more field at its end, which earlier releases do not read and need not have written. A part of a load names the load (`part_of`), and `/sources` gives `columns_then`. One more request for a load with an id.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it repeated loads and replacements of Parquet and CSV after swapping two names, dropping a column and
+adding it again, adding one, and renaming the table and back. Each was acknowledged and changed nothing, and other rows were refused. Another found that it is
+still refused after a restore, which is a known issue.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried six more spellings. With a sign, a space, a bare point or more zeros it was refused.
+`1.6777217e7` is taken for a fraction, and rounded.

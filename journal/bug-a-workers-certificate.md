@@ -21,4 +21,6 @@ The relay in `node_protocol.rs` passes requests on as a coordinator, or most wou
 start until the catalog's authority is appended to its own, and says so. Records are 32 bytes longer, which earlier readers pass over, so the format is the same.
 The node protocol is version 11.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it rolled back and emptied catalogs across an upgrade and across a change of keys, and every row came
+back. Workers started with a stolen key under the real ones' names did displace those, and queries waited until the real ones were restarted. No row was lost.
+No request was forged.

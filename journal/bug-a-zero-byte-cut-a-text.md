@@ -10,4 +10,5 @@
 
 **Cost.** psycopg 3 and JDBC, which read it rightly, get the error too, since a server cannot tell them from the rest. Texts are looked through once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it put the byte at the end of a text, and in an error's message. The first was refused and the second
+was escaped.

@@ -13,4 +13,5 @@ Otherwise it waits, and names both ways out. `ballpark cluster` sees every node'
 **Cost.** A cluster on separate machines takes one more step to set up, which deploy/README.md gives. An operator who leaves the flag on
 loses this protection, and is warned at each start.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it removed the catalog and the folders of both coordinators and a worker, and started only those.
+Nothing was founded, and the rows came back with the other workers. Another found that [a moved folder](bug-a-copied-cluster.md) was taken for a new cluster.

@@ -16,4 +16,6 @@ but would add 1.2 s to every write for as long as any coordinator is down.
 
 **Cost.** Three small calls for each query, and up to 200 ms if two of those workers have just stopped answering.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it killed, paused and stopped nodes at random under writes and reads through two coordinators, on both
+catalogs, and emptied or rolled back the catalog, with a worker down or the coordinators' folders gone. None of 2,267 answers lacked a row. No link between
+the coordinators was cut, so this says little of the fix itself.

@@ -18,4 +18,6 @@ older than the mirrors. No disk then has the number. Its token is still refused 
 
 **Cost.** The first queries of a snapshot that the witnesses have not taken wait up to 200 ms more. Catching up takes 64 more commits.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it killed, paused and stopped nodes at random under writes and reads through two coordinators, on both
+catalogs, and emptied or rolled back the catalog, with a worker down or the coordinators' folders gone. In 2,267 answers no snapshot's number named two sets
+of rows. The witnesses were never all down while a query ran.

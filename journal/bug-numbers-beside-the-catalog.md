@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it summed, doubled and negated the largest BIGINT from a subquery over pg_class, and cast to
+`pg_catalog.int4`. Each was right or refused.

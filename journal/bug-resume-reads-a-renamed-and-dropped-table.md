@@ -10,4 +10,5 @@
 
 **Cost.** A reader to whom some view or unused name is closed cannot resume a query of any table that has been dropped since.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it renamed the table twice, closed it under the middle name, dropped it and used that name again; and
+closed all tables after a drop. Both resumes were refused.

@@ -10,4 +10,6 @@
 
 **Cost.** Every copy of a load in parts, or of a replacement, is read once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it flipped bytes in, or truncated, one, all but one and all of the copies, and killed a holder too. With
+one sound copy every copy was mended; with none the load failed and the table kept its rows. Another found [the same fault in
+`undo`](bug-undo-of-rotten-files.md).

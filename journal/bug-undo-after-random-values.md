@@ -11,4 +11,5 @@ refused if rows that the undo brings back would have matched, since they were ne
 
 **Cost.** Such an UPDATE reads its segments twice, and makes twice as many. The node protocol is 11. An earlier release reads its record as one that cannot be made again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared 929 random loads, replacements, updates, deletions, renamings and undos with a model, while
+compaction ran. 160 were updates to random(), and 74 undos went through. No row differed. A condition that calls random() is refused.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent SIGTERM to three nodes at random and ran `cluster up` at once, many times, and all came back.
+But [a quiet log misled it](bug-up-and-a-quiet-log.md).

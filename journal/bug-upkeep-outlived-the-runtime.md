@@ -10,4 +10,5 @@
 
 **Cost.** A stop waits for the pass that upkeep is in the middle of.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it stopped a coordinator ten times at random moments, nine of them on one core. Each took 0.1 s, and
+none panicked.

@@ -317,7 +317,7 @@ def test_a_whole_restore_goes_on_if_the_cluster_makes_its_own_history_meanwhile(
 
 
 @pytest.mark.xfail
-def test_a_load_can_be_repeated_after_its_column_was_renamed_and_its_table_restored(up):
+def test_B01_a_load_can_be_repeated_after_its_column_was_renamed_and_its_table_restored(up):
     cluster = up("--workers 2")
     monday = cluster.load("t", ids(0, 1000), "--load-id monday")
     cluster.sql("ALTER TABLE t RENAME COLUMN noise TO din")
@@ -367,6 +367,15 @@ def test_a_segment_whose_every_copy_is_damaged_is_not_called_safe(up):
     with cluster.http("POST", "/v1/query", {"sql": "SELECT COUNT(DISTINCT noise), COUNT(DISTINCT id) FROM t"}):
         eventually(lambda: b'ballpark_segments{state="unreachable"} 1' in cluster.http("GET", "/metrics").read(), 30)
     assert "no worker has a sound one" in cluster.run("status", check=False).stdout
+
+
+@pytest.mark.xfail
+def test_B02_a_query_says_that_it_waits_for_a_segment_whose_every_copy_is_damaged(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", "SELECT range AS k, md5(range::TEXT) AS s FROM range(1000)")
+    for file in cluster.dir.glob("data/worker-*/segments/*"):
+        rot(file)
+    assert any(update["state"] in ("waiting", "error") for update in cluster.updates("SELECT MAX(s), SUM(k) FROM t", seconds=10))
 
 
 @pytest.mark.parametrize("slow_one", ["adds", "replaces"])

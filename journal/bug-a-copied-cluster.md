@@ -1,0 +1,16 @@
+# A copy of a cluster's folder used the original's data
+
+**How it showed.** After `cp -a`, a DELETE in the copy deleted the original's rows. A folder that was moved came up empty, and with etcd as a new cluster.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** `cluster.json` has each node's folder as an absolute path.
+
+**Fix.** It also says where it was written, and the nodes' folders inside that place go along. For an earlier release's, the place is inferred from those. A
+copy has its original's keys and addresses, so it is first started only while that is down, and takes other ports. It is refused if it would share a folder.
+
+**Test.** `test_a_copy_of_a_clusters_folder_*` and `test_a_cluster_whose_folder_is_moved_*` in tests/defects/test_catalog.py.
+
+**Cost.** `cluster.json` has one more field. With etcd, a copy and its original cannot run at once.
+
+**Who tried to break it.** Nobody yet.

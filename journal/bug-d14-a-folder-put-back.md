@@ -1,0 +1,21 @@
+# D14: a witness whose folder was put back from a copy vouched for an old catalog
+
+**How it showed.** The catalog and the folders of the coordinator and of one witness were restored from copies, and the other witness was down. Answers lacked
+a load. [That was said to be beyond any fix](bug-d14-a-witness-rolled-back.md).
+
+**Found by.** A tester of the catalog's fixes.
+
+**Cause.** A worker knew its folder only by the bytes in it.
+
+**Fix.** `catalog-marks` has in it its own inode and time of birth, which no copy shares. A worker that finds others counts as one that has lost its mirror,
+also after more restarts, until a coordinator that is serving has told it how far the log has gone.
+
+A snapshot of a whole disk or file system keeps both, and so do hard links. For those the argument stands.
+
+**Test.** `test_a_load_is_not_missed_when_*[files]` and `test_D14_a_worker_whose_folder_*` in tests/defects/test_catalog.py. The case `[file_system]` is
+expected to fail.
+
+**Cost.** The first start after a worker's folder has been copied to a new disk waits for all other hosts, unless a coordinator is serving. So does every cold
+start on a file system that numbers its files anew at each mount.
+
+**Who tried to break it.** Nobody yet.

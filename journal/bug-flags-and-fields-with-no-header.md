@@ -1,0 +1,15 @@
+# With `--header no`, flags meant other fields once there was a table
+
+**How it showed.** `--rename column0=id` failed at the second load, and a renaming that swapped two fields put later rows in the wrong columns.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Fields with no header took the table's names, and the flags were applied on top.
+
+**Fix.** They keep their numbers if a flag names one that the table's columns would displace.
+
+**Test.** `test_flags_mean_the_same_fields_*` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
