@@ -159,10 +159,11 @@ def test_P06_a_query_is_not_refused_for_a_share_of_its_budget_that_others_made_s
 def test_Q08_sets_of_rows_and_sorted_lists_of_texts_are_kept_within_memory(start):
     cluster = start("--workers 2 --partitions 2 --worker-flag=--memory=512 --coordinator-flag=--memory=512")
     cluster.load("t", ROWS.format(200_000), "--shard-key id")
-    values = ["COUNT(DISTINCT (NULLIF(a, 3), left(s, 1), x < 5))", "COUNT(DISTINCT CASE WHEN a > 2 THEN (h, s) END)"]
+    table = "(SELECT *, NULLIF(a, 3) AS b, left(s, 1) AS letter, x < 5 AS is_small FROM t)"
+    values = ["COUNT(DISTINCT (b, letter, is_small))", "COUNT(DISTINCT CASE WHEN a > 2 THEN (h, s) END)"]
     values += ["length(string_agg(DISTINCT s, ','))", "ascii(string_agg(s, ',' ORDER BY x DESC))", "ascii(string_agg(DISTINCT s, '' ORDER BY s))"]
     for value in values:
-        rows = f"SELECT {value} AS v, COUNT(*) AS n, COUNT(DISTINCT x) AS d FROM t GROUP BY id // 2"
+        rows = f"SELECT {value} AS v, COUNT(*) AS n, COUNT(DISTINCT x) AS d FROM {table} GROUP BY id // 2"
         cluster.check(f"SELECT SUM(v), SUM(n), SUM(d) FROM ({rows})", without=["estimates"])
 
 

@@ -18,11 +18,13 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_error::Result;
 use bytes::Bytes;
 use memmap2::Mmap;
+use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::node::Spill;
+use crate::node::{Spill, damaged_spill};
 
 /// A longer text lies in a buffer, and not in its view.
 const INLINE_BYTES: u32 = 12;
+const CHECKED_AT_ONCE: usize = 8 << 20;
 
 pub struct Spool<'a> {
     schema: SchemaRef,
@@ -132,22 +134,29 @@ impl Column {
 struct Appended {
     file: BufWriter<File>,
     bytes: usize,
+    written: Box<Xxh3Default>,
 }
 
 impl Appended {
     fn new(disk: &Spill) -> Result<Self> {
-        Ok(Self { file: BufWriter::new(disk.unnamed_file()?), bytes: 0 })
+        Ok(Self { file: BufWriter::new(disk.unnamed_file()?), bytes: 0, written: Box::default() })
     }
 
     fn push(&mut self, bytes: &[u8]) -> Result<Range<usize>> {
         self.file.write_all(bytes)?;
+        self.written.update(bytes);
         self.bytes += bytes.len();
         Ok(self.bytes - bytes.len()..self.bytes)
     }
 
+    /// It is checked once, before the answer counts as exact.
     fn mapped(self) -> Result<Buffer> {
         let file = self.file.into_inner().map_err(|error| error.into_error())?;
         // SAFETY: the file has no name, so nothing else can change it.
-        Ok(Bytes::from_owner(unsafe { Mmap::map(&file)? }).into())
+        let (bytes, mut read) = (Bytes::from_owner(unsafe { Mmap::map(&file)? }), Xxh3Default::new());
+        bytes
+            .chunks(CHECKED_AT_ONCE)
+            .try_for_each(|part| ballpark_memory::carry_on().map(|()| read.update(part)))?;
+        if read.digest() == self.written.digest() { Ok(bytes.into()) } else { Err(damaged_spill()) }
     }
 }

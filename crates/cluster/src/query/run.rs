@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use ballpark_execute::DISAGREEMENT;
+use ballpark_execute::shuffle::DAMAGED_PARCEL;
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::{Asked, ExactPlan, Statement};
 use futures::FutureExt;
@@ -183,6 +184,10 @@ impl Run {
             Err(error) if error.code == DISAGREEMENT => {
                 tracing::error!(%error, "workers disagree");
                 Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)
+            }
+            Err(error) if error.code == DAMAGED_PARCEL => {
+                tracing::warn!(%error, "a parcel failed its checksum");
+                Ending::Exact(self.start_again_exactly("a disk damaged rows that it had spilled").await?)
             }
             Err(error) if error.code == ESTRANGED => Ending::Exact(
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,

@@ -13,6 +13,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use nix::sys::statvfs::statvfs;
 
 use super::budget::Budget;
+use super::checked::CheckedFiles;
 use crate::Holder;
 
 /// The code of the error for an attempt that has used up its share of a disk.
@@ -56,22 +57,23 @@ impl Allowance {
     /// The memory and the disk of one attempt.
     pub fn grant(&self) -> Result<(Arc<RuntimeEnv>, Spill)> {
         let usual_memory = (self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
-        let with_disk = |mode| {
-            let disk = DiskManagerBuilder::default().with_mode(mode).with_max_temp_directory_size(u64::MAX);
-            RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(Budget::new(
-                    self.limits.memory.unwrap_or(usual_memory),
-                    self.is_shared,
-                )))
-                .with_disk_manager_builder(disk)
-                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
-                .build_arc()
-        };
+        let disk =
+            |mode| DiskManagerBuilder::default().with_mode(mode).with_max_temp_directory_size(u64::MAX);
         // A full disk should fail only the queries that need it.
-        let environment = with_disk(DiskManagerMode::Directories(vec![spill_dir(&self.dir)]))
-            .or_else(|_| with_disk(DiskManagerMode::Disabled))?;
+        let files = disk(DiskManagerMode::Directories(vec![spill_dir(&self.dir)])).build();
+        let files = Arc::new(files.or_else(|_| disk(DiskManagerMode::Disabled).build())?);
+        let mode = match files.tmp_files_enabled() {
+            true => DiskManagerMode::Custom(Arc::new(CheckedFiles(files.clone()))),
+            false => DiskManagerMode::Disabled,
+        };
+        let budget = Budget::new(self.limits.memory.unwrap_or(usual_memory), self.is_shared);
+        let environment = RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(budget))
+            .with_disk_manager_builder(disk(mode))
+            .with_max_spill_merge_fan_in(MERGE_FAN_IN)
+            .build_arc()?;
         let most = self.limits.spill.unwrap_or(free_bytes(&self.dir) / 8);
-        let spill = Spill { files: environment.disk_manager.clone(), dir: self.dir.clone(), most };
+        let spill = Spill { files, dir: self.dir.clone(), most };
         Ok((environment, spill))
     }
 }

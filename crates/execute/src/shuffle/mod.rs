@@ -34,7 +34,7 @@ pub use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::fingerprint;
 pub use self::meet::{Arrivals, Border, Encounter, Partners, Verdicts};
 pub use self::overlap::KeySample;
-pub use self::parcel::Parcel;
+pub use self::parcel::{DAMAGED_PARCEL, Parcel};
 pub use self::routing::{Routing, Survey};
 pub use self::send::{Consignment, Sent};
 use crate::dictionary::key_hashes;

@@ -12,9 +12,14 @@ use ballpark_error::{Error, Result};
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
+
+/// The code of the error for a parcel that a disk did not give back as it was spilled. It is not transient, since whoever
+/// has that parcel would only supply it again.
+pub const DAMAGED_PARCEL: &str = "damaged_parcel";
 
 /// Strings are numbered if no more than half of this many, the first, are distinct.
 const TRIED_STRINGS: usize = 256;
@@ -26,6 +31,7 @@ const INDEX_BYTES_PER_ROW: usize = 48;
 pub struct Parcel {
     rows: usize,
     opened_bytes: usize,
+    checksum: u64,
     pub bytes: Bytes,
 }
 
@@ -50,13 +56,18 @@ impl Parcel {
         let column = |array| if packing { Column::packed(array) } else { Column::arrow(array) };
         let columns = frame.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
         let marks = if packing { Packed::of(&frame.draws) } else { Packed::with(&frame.draws, 0, 32) };
-        let bytes = postcard::to_stdvec(&(columns, marks)).map_err(Error::bug)?.into_boxed_slice().into();
-        Ok(Self { rows: frame.rows(), opened_bytes: frame.bytes(), bytes })
+        let bytes: Bytes =
+            postcard::to_stdvec(&(columns, marks)).map_err(Error::bug)?.into_boxed_slice().into();
+        Ok(Self { rows: frame.rows(), opened_bytes: frame.bytes(), checksum: xxh3_64(&bytes), bytes })
     }
 
     pub(crate) fn open(&self) -> Result<Frame> {
-        let (columns, marks): (Vec<Column>, Packed) =
-            postcard::from_bytes(&self.bytes).map_err(Error::bug)?;
+        // A mapped file need not give the same bytes twice.
+        let bytes = self.bytes.to_vec();
+        if xxh3_64(&bytes) != self.checksum {
+            return Err(Error::user(DAMAGED_PARCEL, "a worker's disk damaged what a join had spilled to it"));
+        }
+        let (columns, marks): (Vec<Column>, Packed) = postcard::from_bytes(&bytes).map_err(Error::bug)?;
         let columns = columns.into_iter().map(|column| column.open(self.rows)).collect::<Result<_>>()?;
         Ok(Frame::new(columns, marks.open(self.rows)?))
     }

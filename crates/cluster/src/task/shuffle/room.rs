@@ -115,8 +115,7 @@ impl Room {
         let size: usize = all.iter().map(|bytes| bytes.len()).sum();
         let mut file = tempfile::tempfile_in(&self.dir).map_err(unspilled)?;
         all.iter().try_for_each(|bytes| file.write_all(bytes)).map_err(unspilled)?;
-        // SAFETY: the file has no name, so nothing can change it while it is mapped.
-        let mut mapped = Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? });
+        let mut mapped = ballpark_storage::map_file(&file)?;
         all.iter_mut().for_each(|bytes| **bytes = mapped.split_to(bytes.len()));
         Ok(size as u64)
     }
