@@ -329,3 +329,23 @@ def test_a_column_of_no_table_is_not_taken_for_its_namesake_in_a_subquery(up):
         "id > (SELECT MAX(id) - 9 AS id FROM orders WHERE kind = k)",
     ]:
         on_both_paths(cluster, f"SELECT COUNT(*) FROM (SELECT id + 1 AS id, kind AS k FROM orders) WHERE {condition}")
+
+
+def test_a_range_that_ends_before_its_row_has_all_the_peers_of_an_endless_key(up):
+    cluster = with_sales(up)
+    key = "CASE region % 5 WHEN 0 THEN 1 WHEN 1 THEN 'inf'::DOUBLE WHEN 2 THEN '-inf'::DOUBLE WHEN 3 THEN 1e300 ELSE 'nan'::DOUBLE END"
+    for order in ["", "DESC"]:
+        counts = f"SELECT region, COUNT(*) OVER (ORDER BY {key} {order} RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) AS n FROM sales"
+        cluster.check(f"SELECT DISTINCT region, n FROM ({counts})")
+
+
+def test_the_xor_of_a_frame_draws_its_random_numbers_once(up):
+    some = "BIT_XOR(CASE WHEN random() < 0.5 THEN 1 END) OVER (ORDER BY id ROWS CURRENT ROW)"
+    assert with_orders(up).sql(f"SELECT MIN(x) FROM (SELECT {some} AS x FROM orders)") == [[1]]
+
+
+def test_a_key_may_be_computed_from_a_correlated_value(up):
+    cluster = with_orders(up)
+    key = "COALESCE((SELECT MAX(id) FROM orders m WHERE m.kind = o.kind), -1)"
+    cluster.check(f"SELECT id FROM orders o ORDER BY {key}, id LIMIT 9", ordered=True)
+    on_both_paths(cluster, f"SELECT id, SUM(id) OVER (ORDER BY {key}, id) FROM orders o")

@@ -4,7 +4,7 @@ import time
 
 import psycopg
 import pytest
-from harness import Refused
+from harness import Refused, assert_same
 from test_security import cores_in_use, postgres
 from test_sql import FLAGS, check_unless_refused, rows_or_refusal, with_orders
 
@@ -368,5 +368,87 @@ def test_the_xor_of_a_frame_of_nulls_is_null(up):
 
 def test_a_test_after_is_distinct_from_is_of_the_whole(up):
     cluster = with_orders(up)
-    for test in ["IS NULL", "IS NOT TRUE AND id > 9", "IS DISTINCT FROM (id > 9) IS FALSE OR id < 3"]:
-        cluster.check(f"SELECT id, (kind > 3) IS DISTINCT FROM (kind > 1) {test} FROM orders")
+    first = "(kind > 3) IS DISTINCT FROM (kind > 1)"
+    for test in ["IS NULL", "IS NOT TRUE AND id > 9"]:
+        cluster.check(f"SELECT id, {first} {test} FROM orders")
+    # DuckDB takes two of them in a row only with parentheses.
+    wanted = cluster.duckdb.execute(f"SELECT id, (({first}) IS DISTINCT FROM (id > 9)) IS FALSE OR id < 3 FROM orders").fetchall()
+    assert_same(cluster.sql(f"SELECT id, {first} IS DISTINCT FROM (id > 9) IS FALSE OR id < 3 FROM orders"), wanted)
+
+
+def test_no_clause_of_a_call_is_ignored(up):
+    cluster = with_orders(up)
+    for call in ["LAST_VALUE(NULLIF(kind, 0) IGNORE NULLS)", "LAST_VALUE(kind IGNORE NULLS)"]:
+        cluster.check(f"SELECT id, {call} OVER (ORDER BY id) FROM orders")
+    check_unless_refused(cluster, "SELECT id, LAST_VALUE(1 + NULLIF(kind, 0) IGNORE NULLS) OVER (ORDER BY id) FROM orders")
+    for call in ["ROUND(SUM(price)) FILTER (WHERE kind = 1)", "COALESCE(SUM(price), 0) OVER ()", "SUM(abs(DISTINCT kind))"]:
+        assert code_of(cluster, f"SELECT {call} FROM orders GROUP BY state") == "bad_sql"
+
+
+def test_a_sum_of_integers_stays_one_however_it_is_picked(up):
+    with_orders(up).check("SELECT ANY_VALUE(total) // 11, HUGEINT '100' // 7 FROM (SELECT SUM(id) AS total FROM orders)")
+
+
+def test_except_and_intersect_have_the_type_of_both_sides(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT n // 11, n::VARCHAR FROM (SELECT id AS n FROM orders INTERSECT SELECT price FROM orders)",
+        "SELECT n // 11, n::VARCHAR FROM (SELECT id AS n FROM orders EXCEPT SELECT weight FROM orders)",
+        "SELECT day::VARCHAR FROM (SELECT day FROM orders INTERSECT SELECT TIMESTAMP '2026-01-02')",
+        "SELECT kind FROM orders EXCEPT SELECT SUM(price) FROM orders UNION ALL SELECT 0.125",
+    )
+
+
+def test_places_are_rounded_away_in_tuples_arrays_and_unlike_unions(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT id FROM orders WHERE (price + 0.01, kind) IN (SELECT SUM(price), kind FROM orders GROUP BY id, kind)",
+        "SELECT id FROM orders WHERE price + 0.01 = ANY (ARRAY[1::DECIMAL(38, 1), 2])",
+        "SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders UNION SELECT SUM(price) FROM orders",
+    )
+
+
+@pytest.mark.xfail(strict=True)
+def test_places_are_rounded_away_in_a_union_in_parentheses(up):
+    with_orders(up).check("(SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders) UNION ALL SELECT SUM(price) FROM orders")
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_stored_sum_of_integers_is_still_whole(up):
+    cluster = with_orders(up)
+    cluster.both("CREATE TABLE totals AS SELECT SUM(id) AS total FROM orders")
+    check_unless_refused(cluster, "SELECT total // 11 FROM totals")
+
+
+def test_no_part_of_a_time_is_dropped_from_a_text(up):
+    cluster = with_orders(up)
+    zoned = "'2026-01-01 02:00:00-05'"
+    for sql in [
+        f"SELECT date_diff('hour', day::TIMESTAMPTZ, {zoned}) FROM orders",
+        f"SELECT epoch(LAG(day::TIMESTAMP, 1, {zoned}) OVER (ORDER BY id)) FROM orders",
+        f"""WITH RECURSIVE r(t, n) AS (SELECT TIMESTAMPTZ '2026-01-01', 0 UNION ALL SELECT {zoned}, n + 1 FROM r WHERE n < 1)
+            SELECT epoch(t) FROM r""",
+    ]:
+        check_unless_refused(cluster, sql)
+    assert code_of(cluster, "SELECT * FROM (VALUES ('2026-01-02 10:00:00'), (DATE '2026-01-01')) v") == "bad_sql"
+
+
+def test_a_cast_hides_no_constant_that_is_refused(up):
+    """A driver's parameters come with casts."""
+    cluster = with_orders(up)
+    for call in [
+        "substr('hello', '-2'::INT)",
+        "split_part('abc', ''::TEXT, 2)",
+        "NTH_VALUE(id, '-1'::INT) OVER (ORDER BY id)",
+        "LAG(id, NULL::INT) OVER (ORDER BY id)",
+        "STRING_AGG(state, NULL::TEXT ORDER BY id)",
+    ]:
+        check_unless_refused(cluster, f"SELECT {call} FROM orders")
+
+
+def test_a_comparison_after_such_a_test_is_of_the_whole_too(up):
+    with_orders(up).check("SELECT id, (kind > 1) IS DISTINCT FROM (id > 3) IS NULL = false FROM orders")
+
+
+def test_a_range_may_have_an_interval_with_no_quotes(up):
+    with_orders(up).check("SELECT id, SUM(id) OVER (ORDER BY day RANGE INTERVAL 7 DAY PRECEDING) FROM orders")

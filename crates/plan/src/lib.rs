@@ -30,9 +30,9 @@ pub use scalar::{Scalar, widen};
 pub use sql::once::Once;
 pub use sql::order::Outline;
 pub use sql::{
-    Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, may_name, names_in,
-    plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled, stored_type_named, type_name,
-    wishes,
+    Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, make_printable,
+    may_name, names_in, plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled,
+    stored_type_named, type_name, wishes,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

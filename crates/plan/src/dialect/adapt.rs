@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue};
 use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::casts::{as_written, convert, ignore_offset, unify_union};
+use super::casts::{as_written, convert, ignore_offset, unify_set_join, unify_union};
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
 use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infinity, quicken};
@@ -58,7 +58,13 @@ fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         if let LogicalPlan::Join(join) = &mut node {
             join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
         }
-        Ok(Transformed::yes(node))
+        match node {
+            LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+                unify_set_join(join)
+            }
+            other => Ok(other),
+        }
+        .map(Transformed::yes)
     })
 }
 
@@ -292,7 +298,7 @@ impl Adapter {
                 }
                 ("date_trunc", [_, time]) => {
                     if self.type_of(time) == DataType::Date32 || self.type_of(time).is_string() {
-                        self.prepare_for_cast(time, &TIMESTAMP);
+                        self.prepare_to_yield(time, &TIMESTAMP);
                         convert(time, &TIMESTAMP);
                     }
                     // DataFusion would work a constant out at once, by way of nanoseconds.

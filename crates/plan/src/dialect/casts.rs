@@ -8,7 +8,7 @@ use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, cast, lit, try_cast,
+    Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery, Union, cast, lit, try_cast,
 };
 use itertools::Itertools;
 
@@ -51,7 +51,7 @@ impl Adapter {
 
     /// For a cast that the query does not write. Whether the offset of a text counts beside a timestamp depends on
     /// whether that was a TIMESTAMPTZ, which is no longer known, so it may have none.
-    fn prepare_to_yield(&self, value: &mut Expr, to: &DataType) {
+    pub fn prepare_to_yield(&self, value: &mut Expr, to: &DataType) {
         if *to == TIMESTAMP && self.type_of(value).is_string() && text_of(value).is_none_or(has_zone) {
             respell(value, Spelling::ForColumn);
         }
@@ -150,10 +150,10 @@ impl Adapter {
     pub fn unify_cells(&self, mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
         for at in 0..rows.first().map_or(0, Vec::len) {
             let mut cells = rows.iter().map(|row| &row[at]).filter(|cell| !self.type_of(cell).is_null());
-            // DuckDB refuses it too. As a number, '01234' would lose its zero.
-            if cells.next().and_then(text_of).is_some() && cells.any(|cell| self.type_of(cell).is_numeric()) {
+            // DuckDB refuses it too. As a number, '01234' would lose its zero, and as a date a text would lose its time.
+            if cells.next().and_then(text_of).is_some() && cells.any(|cell| !self.type_of(cell).is_string()) {
                 return plan_err!(
-                    "column {} of VALUES begins with a text, and has a number; cast one of them",
+                    "column {} of VALUES begins with a text, and has another type; cast one of them",
                     at + 1
                 );
             }
@@ -175,30 +175,60 @@ fn stronger(of: &DataType, neighbours: &[DataType]) -> Option<DataType> {
 
 /// As with a CASE, DataFusion takes the first branch's types for the whole until it coerces them.
 pub fn unify_union(union: Union) -> Result<LogicalPlan> {
+    let types = shared_types(&union.inputs)?;
+    let inputs = union.inputs.into_iter().map(|input| converted(input, &types));
+    Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+}
+
+/// EXCEPT and INTERSECT are joins, whose rows would have the types of the left side.
+pub fn unify_set_join(join: Join) -> Result<LogicalPlan> {
+    let types = shared_types(&[join.left.clone(), join.right.clone()])?;
+    converted(LogicalPlan::Join(join).into(), &types).map(Arc::unwrap_or_clone)
+}
+
+/// DataFusion has cast the rows of each later turn to the types of the first, as if the query had.
+pub fn refuse_offsets_of_turns(query: &mut RecursiveQuery) {
+    if let LogicalPlan::Projection(turn) = Arc::make_mut(&mut query.recursive_term) {
+        for item in &mut turn.expr {
+            let value = if let Expr::Alias(alias) = item { &mut *alias.expr } else { item };
+            if let Expr::Cast(cast) = value
+                && *cast.field.data_type() == TIMESTAMP
+                && Kernel::called_by(&cast.expr).is_none()
+            {
+                respell(&mut cast.expr, Spelling::ForColumn);
+            }
+        }
+    }
+}
+
+fn shared_types(branches: &[Arc<LogicalPlan>]) -> Result<Vec<DataType>> {
     let common = |at: usize| {
-        let types: Vec<_> = union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
+        let types: Vec<_> = branches.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
         let mut yielded = types.iter().map(|of| stronger(of, &types).unwrap_or(of.clone()));
         match yielded.try_fold(DataType::Null, |a, b| type_union_coercion(&a, &b)) {
             // Beside a text it would have nanoseconds.
             Some(DataType::Timestamp(..)) => Ok(TIMESTAMP),
             Some(common) => Ok(common),
-            None => plan_err!("column {} of a UNION has the types {types:?}; cast it to one", at + 1),
+            None => plan_err!(
+                "column {} of a UNION, EXCEPT or INTERSECT has the types {types:?}; cast it to one",
+                at + 1
+            ),
         }
     };
-    let types = (0..union.schema.fields().len()).map(common).collect::<Result<Vec<_>>>()?;
-    let inputs = union.inputs.into_iter().map(|input| {
-        if input.schema().fields().iter().map(|field| field.data_type()).eq(&types) {
-            return Ok(input);
-        }
-        let adapter = Adapter::over(&[&input]);
-        let columns = input.schema().iter().zip(&types).map(|((table, field), to)| {
-            let mut column = Expr::from((table, field));
-            adapter.prepare_to_yield(&mut column, to);
-            cast(column, to.clone()).alias_qualified(table.cloned(), field.name())
-        });
-        Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?).into())
+    (0..branches[0].schema().fields().len()).map(common).collect()
+}
+
+fn converted(rows: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
+    if rows.schema().fields().iter().map(|field| field.data_type()).eq(types) {
+        return Ok(rows);
+    }
+    let adapter = Adapter::over(&[&rows]);
+    let columns = rows.schema().iter().zip(types).map(|((table, field), to)| {
+        let mut column = Expr::from((table, field));
+        adapter.prepare_to_yield(&mut column, to);
+        cast(column, to.clone()).alias_qualified(table.cloned(), field.name())
     });
-    Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+    Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), rows)?).into())
 }
 
 /// A cell of VALUES, without the type that DataFusion has given it.

@@ -73,6 +73,8 @@ use variance::Variance;
 
 /// The label of a cell of VALUES, which tells what was written there from the cast that DataFusion puts around it.
 pub const CELL: &str = "cell";
+/// That of a value which is sought among rows or in an array, where this has been spelled out as comparisons.
+pub const SOUGHT: &str = "sought";
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// The precision and scale of the narrowest decimal that holds every value of an exact type.

@@ -19,15 +19,16 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::adapt::constant;
-use super::casts::{as_written, convert};
+use super::casts::{as_written, convert, refuse_offsets_of_turns};
 use super::refusals::text_of;
-use super::{Kernel, digits, type_of};
+use super::{Kernel, SOUGHT, digits, type_of};
 use crate::EXACT_SUM;
 use crate::sql::Reference;
 
 /// The functions whose result has the type of their first argument.
-const KEEP_THEIR_TYPE: [&str; 14] = [
+const KEEP_THEIR_TYPE: [&str; 15] = [
     "abs",
+    "any_value",
     "bit_and",
     "bit_or",
     "bit_xor",
@@ -159,6 +160,7 @@ impl Follower {
                 other => self.step(other),
             },
             LogicalPlan::RecursiveQuery(it) => {
+                refuse_offsets_of_turns(it);
                 let first = self.step(Arc::make_mut(&mut it.static_term))?;
                 self.turns.push((it.name.clone(), first.clone()));
                 self.step(Arc::make_mut(&mut it.recursive_term))?;
@@ -190,6 +192,7 @@ impl Follower {
         });
         let followed = followed.data()?;
         let (names, inputs) = (NamePreserver::new(&followed), merge_schema(&followed.inputs()));
+        let mut shared = None;
         // EXCEPT and INTERSECT, which have dropped their repeated rows before any could be rounded.
         if let LogicalPlan::Join(join) = &followed
             && join.null_equality == NullEquality::NullEqualsNull
@@ -204,6 +207,7 @@ impl Follower {
                     "the two sides of this EXCEPT or INTERSECT have too many digits for one type; cast one of them"
                 );
             }
+            shared = Some(left.iter().zip(right).map(|(a, b)| a.beside(*b)).collect_vec());
         }
         self.scopes.push((inputs, given));
         *step = followed
@@ -216,6 +220,7 @@ impl Follower {
         let (inputs, given) = self.scopes.pop().unwrap_or_else(|| (DFSchema::empty(), Vec::new()));
         let width = step.schema().fields().len();
         Ok(match &*step {
+            _ if let Some(shared) = shared => shared,
             LogicalPlan::Projection(_) => made,
             LogicalPlan::Aggregate(_) if made.len() == width => made,
             LogicalPlan::Window(_) => [given, made].concat(),
@@ -277,9 +282,16 @@ impl Follower {
             Expr::Exists(it) => self.subquery(&mut it.subquery).map(|_| Number::None)?,
             Expr::InSubquery(it) => self.among(&mut it.expr, first, &mut it.subquery)?,
             Expr::SetComparison(it) => self.among(&mut it.expr, first, &mut it.subquery)?,
+            Expr::InList(it) if label_of(&it.expr) == Some(SOUGHT) => {
+                share([&mut *it.expr].into_iter().chain(&mut it.list).zip(of));
+                Number::None
+            }
+            Expr::BinaryExpr(it) if label_of(&it.right) == Some(SOUGHT) => {
+                share([&mut *it.left, &mut it.right].into_iter().zip(of));
+                Number::None
+            }
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
-                let label = Kernel::called_by(value).and_then(|(_, args)| text_of(args.get(1)?));
-                if !label.is_some_and(|it| it.eq_ignore_ascii_case("hugeint")) {
+                if !label_of(value).is_some_and(|it| it.eq_ignore_ascii_case("hugeint")) {
                     return Ok(Number::of(field.data_type()));
                 }
                 // A float is rounded to it as to any integer.
@@ -387,6 +399,11 @@ impl Follower {
     }
 }
 
+fn label_of(value: &Expr) -> Option<&str> {
+    let Some((Kernel::Labelled, [_, label])) = Kernel::called_by(value) else { return None };
+    text_of(label)
+}
+
 fn is_bitwise(op: Operator) -> bool {
     use Operator::{BitwiseAnd, BitwiseOr, BitwiseShiftLeft, BitwiseShiftRight, BitwiseXor};
     matches!(op, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight)
@@ -404,7 +421,8 @@ fn branches(union: &mut Union, is_distinct: bool) -> Vec<&mut Arc<LogicalPlan>> 
             LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => rows,
             _ => &*branch,
         };
-        if at > 0 || !matches!(**rows, LogicalPlan::Union(_)) {
+        let is_alike = is_distinct == matches!(**branch, LogicalPlan::Distinct(_));
+        if at > 0 || !is_alike || !matches!(**rows, LogicalPlan::Union(_)) {
             found.push(branch);
             continue;
         }

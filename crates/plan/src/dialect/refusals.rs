@@ -34,7 +34,9 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
     const SPAN_AS_TEXT: &str = "an interval as text is not supported; take its parts with EXTRACT";
     let type_of = |expr: &Expr| adapter.type_of(expr);
     let is_span = |expr: &Expr| adapter.is_span(expr);
-    let is_negative = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(..0))));
+    let is_negative = |expr: &Expr| {
+        matches!(uncast(expr).map(|it| it.cast_to(&DataType::Int64)), Some(Ok(ScalarValue::Int64(Some(..0)))))
+    };
     let is_count = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(0..))));
     let places = |expr: &Expr| Some(digits(&type_of(expr))?.1);
     // Whether its offset counts depends on whether the other was a TIMESTAMPTZ, which is no longer known.
@@ -95,7 +97,7 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             "the key of this RANGE cannot hold its offset; cast the key to a wider DECIMAL, or to a TIMESTAMP"
         }
         Expr::WindowFunction(call) => match (call.fun.name(), call.params.args.as_slice()) {
-            ("lag" | "lead", [_, offset, ..]) if offset.as_literal().is_some_and(ScalarValue::is_null) => {
+            ("lag" | "lead", [_, offset, ..]) if uncast(offset).is_some_and(ScalarValue::is_null) => {
                 "an offset cannot be NULL"
             }
             ("lag" | "lead", [value, _, default])
@@ -105,6 +107,7 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             {
                 "this default has more places than the value; cast the value"
             }
+            ("lag" | "lead", [value, _, default]) if is_zoned(default, value) => ZONED,
             ("nth_value", [_, place]) if is_negative(place) => "NTH_VALUE counts from 1",
             _ => return None,
         },
@@ -124,7 +127,9 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             {
                 "NULLIF cannot compare a text with a number; put the number in quotes"
             }
-            ("split_part", [_, separator, _]) if text_of(separator) == Some("") => {
+            ("split_part", [_, separator, _])
+                if uncast(separator).and_then(ScalarValue::try_as_str) == Some(Some("")) =>
+            {
                 "an empty separator is not supported; use SUBSTR"
             }
             ("overlay", [_, _, _, count]) if !is_count(count) => {
@@ -137,12 +142,17 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         },
         Expr::AggregateFunction(call)
             if let ("string_agg", [_, separator]) = (call.func.name(), call.params.args.as_slice())
-                && separator.as_literal().is_some_and(ScalarValue::is_null) =>
+                && uncast(separator).is_some_and(ScalarValue::is_null) =>
         {
             "a NULL separator is not supported; use ''"
         }
         _ => return None,
     })
+}
+
+/// A constant, under any casts. A driver's parameter is one.
+fn uncast(expr: &Expr) -> Option<&ScalarValue> {
+    if let Expr::Cast(cast) = expr { uncast(&cast.expr) } else { expr.as_literal() }
 }
 
 fn takes_pairs(aggregate: &str) -> bool {

@@ -1,13 +1,15 @@
 //! Intervals compare by their length. Arrow compares their months, then their days, then the rest, so that 100 hours
 //! are less than a day. The time between two timestamps is a plain duration, and has no such trouble.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan};
 
 use super::adapt::Adapter;
+use super::casts::convert;
 use super::{Kernel, is_comparison};
 
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const AS_KEYS: &str = "intervals cannot be grouped or matched; take EXTRACT(epoch FROM ..) of them";
 
 impl Adapter {
@@ -81,7 +83,14 @@ impl Adapter {
     fn each<'a>(&self, kernel: Kernel, operands: impl IntoIterator<Item = &'a mut Expr>) {
         let operands: Vec<_> = operands.into_iter().collect();
         if operands.iter().any(|operand| self.is_span(operand)) {
-            operands.into_iter().for_each(|operand| kernel.apply(operand));
+            for operand in operands {
+                // The kernel would take a text that it cannot read for NULL.
+                if !self.is_span(operand) {
+                    self.prepare_for_cast(operand, &INTERVAL);
+                    convert(operand, &INTERVAL);
+                }
+                kernel.apply(operand);
+            }
         }
     }
 

@@ -85,7 +85,10 @@ impl Spelling {
             }
             Self::ForColumn | Self::ForHugeint => text.into(),
             Self::ForNumber => plain_digits(text),
-            Self::ForInterval => check_interval(text).map(|()| text)?.into(),
+            Self::ForInterval => {
+                let text = with_units(text).map_or(text.into(), Cow::Owned);
+                check_interval(&text).map(|()| text)?
+            }
             Self::ForPattern => patterns::pattern(text).into(),
             Self::ForReplacement => patterns::replacement(text).into(),
             Self::ForFlags => patterns::flags(text).into(),
@@ -157,6 +160,20 @@ fn plain_digits(text: &str) -> Cow<'_, str> {
         Some(Ok(number)) if number.is_finite() => number.to_string().into(),
         _ => text,
     }
+}
+
+/// Of an interval that ends as a clock does, such as `1 day 0:30:00`. Drivers write one so.
+fn with_units(text: &str) -> Option<String> {
+    let (days, clock) = text.trim().rsplit_once(' ').unwrap_or(("", text.trim()));
+    let (sign, clock) = clock.split_at(usize::from(clock.starts_with('-')));
+    let (hours, minutes, seconds) = clock.split(':').collect_tuple()?;
+    let (whole, fraction) = seconds.split_once('.').unwrap_or((seconds, "0"));
+    let is_number = |part: &&str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+    let is_clock = [hours, minutes, whole, fraction].iter().all(is_number)
+        && [minutes, whole].iter().all(|part| part.parse::<u8>().is_ok_and(|it| it < 60))
+        && fraction.len() <= 6;
+    let spelled = format!("{days} {sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds");
+    is_clock.then(|| spelled.trim_start().into())
 }
 
 /// Arrow takes a number with no unit for months, and rounds the months in a fraction of a year otherwise.

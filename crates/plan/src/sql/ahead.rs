@@ -12,6 +12,9 @@ use super::filters::outer_columns;
 use super::once;
 use crate::dialect::Kernel;
 
+/// What their names begin with.
+const AHEAD: &str = "#ahead ";
+
 /// The operands that later rewrites would copy or move, and that do not bear it.
 ///
 /// `x BETWEEN a AND b` becomes two comparisons, `COALESCE(x, y)` a CASE, and `AVG(x)` a sum and a count, so a `random()` in `x`
@@ -87,7 +90,7 @@ fn of_join(mut join: Join) -> Result<LogicalPlan> {
     };
     let (mut values, mut between, mut above) = ([Vec::new(), Vec::new()], Vec::new(), Vec::new());
     let mut take = |side: usize, value: Expr| {
-        let name = format!("{} of {side}", Ahead::name(values[side].len()));
+        let name = format!("{AHEAD}{} of {side}", values[side].len());
         values[side].push(value.alias(&name));
         ident(name)
     };
@@ -207,6 +210,8 @@ fn keys_of_step(step: LogicalPlan) -> Result<LogicalPlan> {
 /// What one step has had computed ahead of it.
 #[derive(Default)]
 struct Ahead {
+    /// The number of the first. Its rows may have values of an earlier rewrite.
+    first: usize,
     values: Vec<Expr>,
     /// The value and the FILTER of each sum or count that has a random number, as they were written and as they are now.
     summed: Vec<(Summed, Summed)>,
@@ -215,12 +220,19 @@ struct Ahead {
 type Summed = (Expr, Option<Box<Expr>>);
 
 impl Ahead {
-    fn name(at: usize) -> String {
-        format!("#ahead {at}")
+    fn of(step: &LogicalPlan) -> Self {
+        let fields = step.inputs().into_iter().flat_map(|rows| rows.schema().fields().iter());
+        let taken = fields.filter_map(|it| it.name().strip_prefix(AHEAD)?.parse::<u32>().ok());
+        Self { first: taken.max().map_or(0, |last| last as usize + 1), ..Self::default() }
+    }
+
+    fn name(&self, at: usize) -> String {
+        format!("{AHEAD}{}", self.first + at)
     }
 
     fn take(&mut self, value: &mut Expr) {
-        self.values.push(std::mem::replace(value, ident(Self::name(self.values.len()))));
+        let name = self.name(self.values.len());
+        self.values.push(std::mem::replace(value, ident(name)));
     }
 
     fn take_copied(&mut self, mut expr: Expr) -> Result<Expr> {
@@ -249,11 +261,11 @@ impl Ahead {
         self.take_copied(expr)
     }
 
-    /// The sum and the count that an AVG has become must see the same numbers.
+    /// The sum and the count that an AVG has become must see the same numbers. So must a BIT_XOR and its count.
     fn take_summed(&mut self, name: &str, args: &mut [Expr], filter: &mut Option<Box<Expr>>) -> Result<()> {
         let value = match (name, args) {
             ("sum", [Expr::ScalarFunction(summand)]) if summand.args.len() == 1 => &mut summand.args[0],
-            ("count", [value]) => value,
+            ("count" | "bit_xor", [value]) => value,
             _ => return Ok(()),
         };
         if !value.is_volatile() && !filter.as_deref().is_some_and(Expr::is_volatile) {
@@ -283,7 +295,7 @@ impl Ahead {
         };
         match self.values.iter().position(|it| *it == bare) {
             _ if is_plain => return,
-            Some(at) => bare = ident(Self::name(at)),
+            Some(at) => bare = ident(self.name(at)),
             None => self.take(&mut bare),
         }
         *key = bare;
@@ -299,7 +311,7 @@ fn compute(step: LogicalPlan, rewrite: fn(bool, Expr, &mut Ahead) -> Result<Expr
     ) {
         return Ok(step);
     }
-    let (is_sort, names, mut ahead) = (matches!(step, Sort(_)), NamePreserver::new(&step), Ahead::default());
+    let (is_sort, names, mut ahead) = (matches!(step, Sort(_)), NamePreserver::new(&step), Ahead::of(&step));
     let step = step
         .map_expressions(|expr| {
             let name = (!is_sort).then(|| names.save(&expr));
@@ -311,7 +323,10 @@ fn compute(step: LogicalPlan, rewrite: fn(bool, Expr, &mut Ahead) -> Result<Expr
         return Ok(step);
     }
     let given = columns(&step);
-    let mut values = ahead.values.into_iter().enumerate().map(|(at, value)| value.alias(Ahead::name(at)));
+    let mut values = std::mem::take(&mut ahead.values)
+        .into_iter()
+        .enumerate()
+        .map(|(at, value)| value.alias(ahead.name(at)));
     match step.map_children(|rows| wider(rows, values.by_ref().collect()).map(Transformed::yes))?.data {
         LogicalPlan::Window(it) => {
             project(given, LogicalPlan::Window(Window::try_new(it.window_expr, it.input)?))

@@ -1,13 +1,16 @@
 //! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, Ident, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query,
-    Select, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
+    UnaryOperator, Value,
 };
 use itertools::Itertools;
 
 use super::parse::is_constant;
-use super::shorthand::fill;
+use super::shorthand::{fill, label};
+use super::times::unnested;
+use crate::dialect::SOUGHT;
 
 /// Each field of a tuple adds a level to an expression.
 const MOST_KEYS: usize = 16;
@@ -28,6 +31,14 @@ pub fn of_query(query: &mut Query) {
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
     }
 
+    // As in DuckDB and PostgreSQL, a place or a name is still one in parentheses.
+    if let Some(OrderByKind::Expressions(order)) = query.order_by.as_mut().map(|by| &mut by.kind) {
+        for by in order {
+            if let bare @ (Expr::Value(_) | Expr::Identifier(_)) = unnested(&by.expr) {
+                by.expr = bare.clone();
+            }
+        }
+    }
     order_union(query);
     let (Some(OrderByKind::Expressions(order)), SetExpr::Select(select)) =
         (query.order_by.as_mut().map(|by| &mut by.kind), &*query.body)
@@ -159,7 +170,8 @@ fn as_exists(condition: &Expr) -> Option<Expr> {
         return None;
     }
     let names: Vec<_> = (1..=fields.len()).map(|at| format!("\"#{at}\"")).collect();
-    let equalities: Vec<_> = (1..).zip(&names).map(|(at, name)| format!("{name} = ${at}")).collect();
+    let equalities: Vec<_> =
+        (1..).zip(&names).map(|(at, name)| format!("{name} = labelled(${at}, '{SOUGHT}')")).collect();
     let (names, equalities) = (names.join(", "), equalities.join(" AND "));
     let template = format!("EXISTS (SELECT 1 FROM (SELECT 1) AS among ({names}) WHERE {equalities})");
     let mut exists = fill(&template, &fields.iter().collect::<Vec<_>>())?;
@@ -241,7 +253,7 @@ pub fn regroup(expr: &mut Expr) {
     }
 }
 
-/// What stands before the IS of a test.
+/// What stands before the IS of a test, or the test that a comparison begins with.
 fn tested(test: &mut Expr) -> Option<&mut Box<Expr>> {
     use Expr::{
         IsDistinctFrom, IsFalse, IsNotDistinctFrom, IsNotFalse, IsNotNull, IsNotTrue, IsNotUnknown, IsNull,
@@ -251,7 +263,21 @@ fn tested(test: &mut Expr) -> Option<&mut Box<Expr>> {
         IsNull(it) | IsNotNull(it) | IsTrue(it) | IsNotTrue(it) | IsFalse(it) | IsNotFalse(it)
         | IsUnknown(it) | IsNotUnknown(it) => Some(it),
         IsDistinctFrom(it, _) | IsNotDistinctFrom(it, _) => Some(it),
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => None,
+        Expr::BinaryOp { left, .. } => tested(left).is_some().then_some(left),
         _ => None,
+    }
+}
+
+/// In `LAG(NULLIF(x, 0) IGNORE NULLS)`, the parser gives the clause to the inner call.
+pub fn lift_null_treatment(expr: &mut Expr) {
+    if let Expr::Function(Function {
+        args: FunctionArguments::List(list), null_treatment: outer @ None, ..
+    }) = expr
+        && let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Function(last)))) = list.args.last_mut()
+        && last.over.is_none()
+    {
+        *outer = last.null_treatment.take();
     }
 }
 
@@ -274,10 +300,11 @@ pub fn negate_base(expr: &mut Expr) {
 }
 
 fn among(value: &Expr, values: &Expr, negated: bool) -> Option<Expr> {
-    let expr = Box::new(value.clone());
+    let mut expr = Box::new(value.clone());
     match values {
         Expr::Subquery(subquery) => Some(Expr::InSubquery { expr, subquery: subquery.clone(), negated }),
         Expr::Array(array) if !array.elem.is_empty() => {
+            label(&mut expr, SOUGHT.into());
             Some(Expr::InList { expr, list: array.elem.clone(), negated })
         }
         _ => None,

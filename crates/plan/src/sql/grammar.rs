@@ -42,6 +42,10 @@ impl Dialect for DuckDb {
         true
     }
 
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
+        true
+    }
+
     as_duckdb!(
         allow_extract_single_quotes,
         support_map_literal_syntax,

@@ -87,6 +87,12 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     }
 });
 
+impl Library {
+    pub fn is_scalar(&self, function: &str) -> bool {
+        self.scalars.contains_key(function)
+    }
+}
+
 /// Later functions take the names of earlier ones.
 fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> HashMap<String, Arc<F>> {
     let mut named = HashMap::new();

@@ -42,7 +42,7 @@ use crate::{ExactPlan, Source, Statement};
 pub use barrier::Barrier;
 pub use definitions::type_name;
 pub use limits::{STACK_BYTES, afford_tokens};
-pub use parse::as_written;
+pub use parse::{as_written, make_printable};
 pub use projection::{spelled, wishes};
 pub(crate) use query::{Reference, Typed};
 pub use views::{may_name, names_in, require_writable};

@@ -81,6 +81,19 @@ pub fn as_written(sql: &str) -> Result<ast::Statement> {
     Ok(statement)
 }
 
+/// Left to itself, sqlparser prints two apostrophes as one, and one after a backslash as the end of its text.
+pub fn make_printable(tree: &mut impl VisitMut) {
+    let _ = ast::visit_expressions_mut(tree, |expr| {
+        if let Expr::Value(literal) = expr
+            && let Value::SingleQuotedString(text) = &literal.value
+            && (text.contains("''") || text.contains(r"\'"))
+        {
+            literal.value = Value::EscapedStringLiteral(text.clone())
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
 fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, ParserError> {
     let tokens = Tokenizer::new(dialect, sql).tokenize_with_location()?;
     limits::check_tokens(&tokens)?;
@@ -131,6 +144,8 @@ impl VisitorMut for Prepare {
         if let Some(spelled) = clauses::of_comparison(expr) {
             *expr = spelled;
         }
+        flow(unsupported::in_bare_decimal(expr))?;
+        clauses::lift_null_treatment(expr);
         flow(times::spell_out(expr))?;
         self.depth += 1;
         self.doublings += usize::from(doubles(expr));

@@ -160,7 +160,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     bulk::check(&plan)?;
     let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
-    let plan = dialect::mend_frames(ahead::operands(plan)?)?;
+    let plan = ahead::operands(plan)?;
     let plan = correlated::admit(dialect::follow_numbers(plan)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.
@@ -177,7 +177,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         Ok(TreeNodeRecursion::Continue)
     })?;
     correlated::name_keys(LIBRARY.analyzer.execute_and_check(
-        dialect::adapt(plan)?,
+        dialect::mend_frames(dialect::adapt(plan)?)?,
         &LIBRARY.options,
         |_, _| (),
     )?)

@@ -4,11 +4,13 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
-    Value, visit_expressions_mut,
+    CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, ObjectName, Value, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+
+use super::library::LIBRARY;
 
 const RENAMED: [(&str, &str); 10] = [
     ("grouping_id", "grouping"),
@@ -68,7 +70,19 @@ const DATE_PARTS: [(&str, &str); 16] = [
 pub fn spell_out(expr: &mut Expr) -> Result<()> {
     let Expr::Function(call) = expr else { return Ok(()) };
     let name = call.name.to_string().to_lowercase();
-    if let Some((_, known)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
+    let known = RENAMED.iter().find(|(theirs, _)| *theirs == name).map(|(_, known)| known);
+    let is_scalar = || {
+        LIBRARY.is_scalar(known.copied().unwrap_or(name.trim_matches('"')))
+            || name == "strftime"
+            || arguments(call).is_some_and(|args| template(&name, &args).is_some())
+    };
+    // They would be ignored.
+    if has_clauses(call) && is_scalar() {
+        let clauses = "OVER, FILTER, DISTINCT, ORDER BY or IGNORE NULLS";
+        let message = format!("{name} is no aggregate or window function, and takes no {clauses}");
+        return Err(Error::user("bad_sql", message));
+    }
+    if let Some(known) = known {
         call.name = ObjectName::from(vec![Ident::new(*known)]);
     } else if ["strftime", "to_char", "date_format"].contains(&name.as_str())
         && let Some([time, pattern]) = arguments(call).as_deref()
@@ -90,6 +104,12 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         *expr = spelled;
     }
     Ok(())
+}
+
+fn has_clauses(call: &Function) -> bool {
+    let has_inner = matches!(&call.args, FunctionArguments::List(list)
+        if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+    has_inner || call.over.is_some() || call.filter.is_some() || call.null_treatment.is_some()
 }
 
 /// What a literal has between its quotes.
@@ -208,16 +228,26 @@ pub fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
 /// DataFusion leaves casts out of the names that it gives to expressions, and so takes `SUM(x)` and
 /// `SUM(CAST(x AS INTEGER))` for one column. A call that names the type tells them apart, and is then dropped.
 pub fn label_cast(expr: &mut Expr, of_constants: bool) {
+    if let Expr::TypedString(it) = expr
+        && is_hugeint(&it.data_type)
+    {
+        let (value, data_type) = (Expr::Value(it.value.clone()).into(), it.data_type.clone());
+        *expr = Expr::Cast { kind: CastKind::Cast, expr: value, data_type, array: false, format: None };
+    }
     let is_labelled = |value: &Expr| match value {
         Expr::Value(it) => of_constants && !matches!(it.value, Value::Placeholder(_)),
         _ => true,
     };
     if let Expr::Cast { expr: value, data_type, .. } = expr
         // Only its label tells a HUGEINT from a decimal.
-        && (is_labelled(value) || data_type.to_string().eq_ignore_ascii_case("hugeint"))
+        && (is_labelled(value) || is_hugeint(data_type))
     {
         label(value, data_type.to_string());
     }
+}
+
+fn is_hugeint(of: &DataType) -> bool {
+    of.to_string().eq_ignore_ascii_case("hugeint")
 }
 
 pub fn label(value: &mut Expr, label: String) {

@@ -2,7 +2,7 @@
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator,
+    CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
 use super::shorthand::{fill, text_of};
@@ -44,8 +44,12 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
             fill("-($1)", &[span])
         }
         Expr::Interval(Interval { value, leading_field, .. }) => {
-            let Expr::Value(value) = &**value else { return Ok(()) };
+            let Expr::Value(value) = &mut **value else { return Ok(()) };
             let text = value.value.clone().into_string().unwrap_or_else(|| value.to_string());
+            // The bound of a RANGE takes only this spelling.
+            if matches!(value.value, Value::Number(..)) && leading_field.is_some() {
+                value.value = Value::SingleQuotedString(text.clone());
+            }
             return match (leading_field, text.trim().parse::<f64>()) {
                 (Some(unit), Ok(number))
                     if number.fract() != 0.0 && !unit.to_string().starts_with("SECOND") =>

@@ -4,10 +4,14 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    Ident, JoinConstraint, JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, TableWithJoins, WindowSpec, WindowType, visit_expressions,
+    BinaryOperator, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr, Query,
+    Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, WindowSpec,
+    WindowType, visit_expressions,
 };
+
+use super::shorthand::{arguments, text_of};
+use super::times::unnested;
 
 /// Of one query, but not of those inside it.
 pub fn in_query(query: &Query) -> Result<()> {
@@ -98,6 +102,39 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         Some(WindowType::WindowSpec(window)) => in_window(window),
         _ => Ok(()),
     }
+}
+
+/// A DECIMAL with no precision has three places, as in DuckDB. In PostgreSQL it has any number, and these are the ways in
+/// which its drivers count on that. Of one expression, before those inside it are spelled out.
+pub fn in_bare_decimal(expr: &Expr) -> Result<()> {
+    const PLACES: usize = 3;
+    let is_bare = |expr: &Expr| {
+        use ExactNumberInfo::None;
+        matches!(
+            unnested(expr),
+            Expr::Cast { data_type: DataType::Decimal(None) | DataType::Numeric(None), .. }
+        )
+    };
+    let loses_places = match expr {
+        Expr::Cast { expr: value, .. } if is_bare(expr) => text_of(value).is_some_and(|text| {
+            let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
+            places > PLACES || text.contains("E-")
+        }),
+        Expr::BinaryOp { left, op: BinaryOperator::Modulo, right } => is_bare(left) && is_bare(right),
+        Expr::Function(call) => {
+            match (call.name.to_string().to_lowercase().as_str(), arguments(call).as_deref()) {
+                ("round", Some([value, places])) => {
+                    is_bare(value)
+                        && unnested(places).to_string().parse().is_ok_and(|places: usize| places > PLACES)
+                }
+                ("log", Some([base, value])) => is_bare(base) && is_bare(value),
+                _ => false,
+            }
+        }
+        _ => false,
+    };
+    let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
+    if loses_places { Err(Error::user("unsupported", message)) } else { Ok(()) }
 }
 
 pub fn in_select(select: &Select) -> Result<()> {

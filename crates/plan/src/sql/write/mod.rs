@@ -28,8 +28,9 @@ pub fn is_one(statement: &ast::Statement) -> bool {
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
-    let statement = parse::as_written(sql)?;
+    let mut statement = parse::as_written(sql)?;
     // The parts are about to be written out and parsed again.
+    parse::make_printable(&mut statement);
     if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
         return Err(Error::user("unsupported", "this statement cannot be put as a query; add parentheses"));
     }
