@@ -3,6 +3,7 @@
 /** A live coordinator writes at least once a second. */
 const SILENCE_MS = 1500;
 const OUTAGE_MS = 60_000;
+const PLAINLY_READS = /^\s*(select|with|show|describe|explain)\s/i;
 
 export class Refusal extends Error {
   constructor({ code, message, transient }) {
@@ -39,6 +40,8 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
  */
 export async function* updates(query, signal, last) {
   let [heardAt, patience] = [undefined, SILENCE_MS];
+  // The browser may send a request twice. With a nonce, a change is made only once.
+  if (!PLAINLY_READS.test(query.sql)) query = { ...query, ...(await (await request('POST', 'nonce', { signal })).json()) };
   for (;;) {
     const resume = last?.resume;
     try {

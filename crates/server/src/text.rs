@@ -2,10 +2,12 @@
 //! putting values in the place of parameters. Both must tell code from strings and comments, so both go
 //! through the planner's own tokenizer.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::gateway::check_length;
@@ -50,6 +52,13 @@ pub fn first_words(sql: &str) -> impl Iterator<Item = String> {
 /// How many parameters, `$1` and so on, a statement takes.
 pub fn parameter_count(sql: &str) -> usize {
     parameters(sql).iter().map(|(number, _)| *number).max().unwrap_or(0)
+}
+
+/// The numbers of the parameters that stand anywhere but straight after IN.
+pub fn parameters_outside_in(sql: &str) -> HashSet<usize> {
+    let is_in = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::IN);
+    let tokens = tokens(sql).unwrap_or_default();
+    tokens.windows(2).filter(|pair| !is_in(&pair[0].0)).filter_map(|pair| number_of(&pair[1].0)).collect()
 }
 
 /// Puts SQL expressions, which the caller has made safe, in the place of the parameters.
@@ -109,11 +118,12 @@ fn shifted(number: &str, power: i8) -> Option<String> {
 }
 
 fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
-    let numbered = |(token, place)| match token {
-        Token::Placeholder(name) => Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place)),
-        _ => None,
-    };
-    tokens(sql).into_iter().flatten().filter_map(numbered).collect()
+    tokens(sql).into_iter().flatten().filter_map(|(token, place)| Some((number_of(&token)?, place))).collect()
+}
+
+fn number_of(parameter: &Token) -> Option<usize> {
+    let Token::Placeholder(name) = parameter else { return None };
+    Some(name.strip_prefix('$')?.parse::<u16>().ok()?.into())
 }
 
 /// A share, written as `1%` or as `0.01`.

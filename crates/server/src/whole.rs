@@ -42,19 +42,19 @@ impl Gateway {
     async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
         check_length(sql)?;
         self.gather_history_for(sql, caller).await;
-        if let Some((_, plan)) = self.wrapper(sql, caller).await? {
-            return Ok(columns(&plan.schema, &[], false));
+        if let Some((_, plan)) = self.wrapper(sql, precision, caller).await? {
+            return Ok(columns(&plan.schema, &[], precision));
         }
         let statement = self.coordinator.plan(sql, caller).await?;
         if let Some((schema, estimated)) = statement.estimated_columns().filter(|_| precision.until.is_some())
         {
-            return Ok(columns(&schema, &estimated, precision.bounds));
+            return Ok(columns(&schema, &estimated, precision));
         }
         Ok(match statement {
-            Statement::Online(plan) => columns(&plan.schema, &[], false),
-            Statement::Nested(plan) => columns(&plan.schema(), &[], false),
-            Statement::Exact(plan) => columns(&plan.schema, &[], false),
-            Statement::Listing(rows) => columns(&rows.schema(), &[], false),
+            Statement::Online(plan) => columns(&plan.schema, &[], precision),
+            Statement::Nested(plan) => columns(&plan.schema(), &[], precision),
+            Statement::Exact(plan) => columns(&plan.schema, &[], precision),
+            Statement::Listing(rows) => columns(&rows.schema(), &[], precision),
             Statement::ExplainPiloted(_) => {
                 Schema::new(vec![Field::new("plan", DataType::Utf8, true)]).into()
             }
@@ -90,31 +90,37 @@ impl Gateway {
     ) -> Result<Whole> {
         let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
         check_length(sql).inspect_err(refused)?;
-        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql, caller).await.inspect_err(refused)?
+        let Some((Wrapper { subquery, .. }, plan)) =
+            self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
             let last = self.last_update(sql, precision, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
             }
-            let rows = table(&last, estimated, precision.bounds)?;
+            let rows = table(&last, estimated, precision)?;
             return Ok(Whole { rows, notice: notice(&last, precision), changed: None });
         };
         let precision = Precision { bounds: true, ..precision };
         let began = Instant::now();
         let last = self.last_update(&subquery, precision, caller, earshot.clone()).await?;
-        let rows = table(&last, &last.estimated, true)?;
+        let rows = table(&last, &last.estimated, precision)?;
         let run = || wrapper::run(plan.clone(), rows.clone());
         let rows = self
             .coordinator
             .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
             .await?;
-        let rows = cast_to(columns(&plan.schema, &[], false), rows.columns(), rows.num_rows())?;
+        let rows = cast_to(columns(&plan.schema, &[], precision), rows.columns(), rows.num_rows())?;
         Ok(Whole { rows, notice: notice(&last, precision), changed: None })
     }
 
     /// The SQL's wrapper and its plan, if it names a subquery's bounds and so has no plan as it stands.
-    async fn wrapper(&self, sql: &str, caller: &Caller) -> Result<Option<(Wrapper, ExactPlan)>> {
+    async fn wrapper(
+        &self,
+        sql: &str,
+        precision: Precision,
+        caller: &Caller,
+    ) -> Result<Option<(Wrapper, ExactPlan)>> {
         let lower = sql.to_lowercase();
         let lacks_column = |error: Error| error.code == "unknown_column";
         if !(lower.contains("_low") || lower.contains("_high"))
@@ -129,7 +135,7 @@ impl Gateway {
             };
             let mut fields = schema.fields().iter().zip(&estimated);
             if fields.any(|(field, is_estimated)| *is_estimated && wrapper.names_bounds_of(field.name())) {
-                let columns = columns(&schema, &estimated, true);
+                let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
                 let planning = move || wrapper.plan(columns).map(|plan| Some((wrapper, plan)));
                 return self.coordinator.plan_aside(caller, planning).await;
             }
@@ -162,25 +168,25 @@ impl Gateway {
 }
 
 /// An update's rows, under [`columns`].
-fn table(update: &Update, estimated: &[bool], has_bounds: bool) -> Result<RecordBatch> {
+fn table(update: &Update, estimated: &[bool], precision: Precision) -> Result<RecordBatch> {
     let rows = &update.answer.rows;
     let mut arrays = rows.columns().to_vec();
     for at in (0..estimated.len()).filter(|at| estimated[*at]) {
-        arrays[at] = Arc::new(doubles(&arrays[at])?);
-        if !has_bounds {
+        let nearest = Arc::new(doubles(&arrays[at])?);
+        if precision.until.is_some() {
+            arrays[at] = nearest.clone();
+        }
+        if !precision.bounds {
             continue;
         }
         arrays.extend(match update.answer.bounds.get(at).and_then(Option::as_ref) {
             Some(bounds) => [&bounds.low, &bounds.high].map(|side| Arc::new(side.clone()) as ArrayRef),
-            None if is_rounded(rows.column(at))? => {
-                let nearest = arrays[at].as_primitive::<Float64Type>();
-                [f64::next_down, f64::next_up]
-                    .map(|step| Arc::new(nearest.unary::<_, Float64Type>(step)) as _)
-            }
-            None => [arrays[at].clone(), arrays[at].clone()],
+            None if is_rounded(rows.column(at))? => [f64::next_down, f64::next_up]
+                .map(|step| Arc::new(nearest.unary::<_, Float64Type>(step)) as _),
+            None => [nearest.clone() as ArrayRef, nearest],
         });
     }
-    cast_to(columns(&update.schema, estimated, has_bounds), &arrays, rows.num_rows())
+    cast_to(columns(&update.schema, estimated, precision), &arrays, rows.num_rows())
 }
 
 /// The nearest double to each number. Arrow's own cast of a decimal may miss that.
@@ -236,15 +242,17 @@ fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<Recor
     )?)
 }
 
-fn columns(schema: &Schema, estimated: &[bool], has_bounds: bool) -> SchemaRef {
+fn columns(schema: &Schema, estimated: &[bool], precision: Precision) -> SchemaRef {
     let (mut own, mut bounds) = (Vec::new(), Vec::new());
     for (at, field) in schema.fields().iter().enumerate() {
         let double = |suffix| Field::new(format!("{}{suffix}", field.name()), DataType::Float64, true);
-        if estimated.get(at) == Some(&true) {
-            own.push(double(""));
-            bounds.extend(["_low", "_high"].map(double).into_iter().filter(|_| has_bounds));
-        } else {
-            own.push(Field::new(field.name(), widely_known(field.data_type()), true));
+        let is_estimated = estimated.get(at) == Some(&true);
+        own.push(match is_estimated && precision.until.is_some() {
+            true => double(""),
+            false => Field::new(field.name(), widely_known(field.data_type()), true),
+        });
+        if is_estimated && precision.bounds {
+            bounds.extend(["_low", "_high"].map(double));
         }
     }
     Schema::new([own, bounds].concat()).into()

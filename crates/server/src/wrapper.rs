@@ -56,14 +56,21 @@ impl Wrapper {
             let close = text::closing(&tokens, open)?;
             let (start, end) = (tokens[open].1.end, tokens[close].1.start);
             // By itself, a subquery would take the name of an earlier WITH table for that of a stored one.
-            let names_table =
-                |at: &usize| word(at + 1).is_some_and(|it| it == "as") || tokens[at + 1].0 == Token::LParen;
+            let names_table = |at: &usize| {
+                let columns_end = text::closing(&tokens, at + 1).unwrap_or(*at);
+                word(columns_end + 1).is_some_and(|it| it == "as")
+                    && (tokens.get(columns_end + 2).is_some_and(|it| it.0 == Token::LParen)
+                        || word(columns_end + 2).is_some_and(|it| it == "not" || it == "materialized"))
+            };
             let has_with = (0..open).filter_map(word).any(|word| word == "with");
             let earlier: HashSet<_> =
                 (0..open.saturating_sub(2)).filter(names_table).filter_map(word).collect();
-            let follows_from = |at: &usize| word(at - 1).is_some_and(|it| it == "from" || it == "join");
+            let may_be_table = |at: &usize| {
+                matches!(tokens[at - 1].0, Token::Comma | Token::LParen)
+                    || word(at - 1).is_some_and(|it| it == "from" || it == "join")
+            };
             if has_with
-                && (open + 1..close).filter(follows_from).filter_map(word).any(|it| earlier.contains(&it))
+                && (open + 1..close).filter(may_be_table).filter_map(word).any(|it| earlier.contains(&it))
             {
                 return None;
             }

@@ -13,6 +13,8 @@ use super::connection::{Client, send};
 use super::digits::thousands;
 
 const CHUNKS_AHEAD: usize = 16;
+/// A Parquet file ends in the length of its footer, and `PAR1`.
+const TAIL: usize = 8;
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
@@ -49,19 +51,23 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
         let place = destination.clone();
         let writing =
             spawn_blocking(move || write(Download { chunks, unread: Some(Cursor::default()) }, &place));
-        let mut bytes = 0;
+        let (mut bytes, mut tail) = (0, Vec::new());
         loop {
             let chunk = match reply.chunk().await {
                 Ok(Some(chunk)) => chunk,
-                Ok(None) => break,
-                Err(error) => {
+                Ok(None) if ends_file(&tail, bytes) => break,
+                broken => {
                     // The writer removes its unfinished file.
                     drop(sender);
                     _ = writing.await;
-                    return Err(coordinator.broken(error).during("the export broke off"));
+                    let error =
+                        broken.map_or_else(|error| coordinator.broken(error), |_| coordinator.silent());
+                    return Err(error.during("the export broke off"));
                 }
             };
             bytes += chunk.len();
+            tail.extend(&chunk[chunk.len().saturating_sub(TAIL)..]);
+            tail.drain(..tail.len().saturating_sub(TAIL));
             if sender.send(Some(chunk.into())).await.is_err() {
                 break;
             }
@@ -74,6 +80,11 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
         thousands(client.while_alive(coordinator, exporting).await?)
     );
     Ok(())
+}
+
+/// Behind a proxy that speaks HTTP/1.0, a reply that breaks off looks as if it had ended.
+fn ends_file(tail: &[u8], bytes: usize) -> bool {
+    matches!(tail.split_first_chunk(), Some((footer, b"PAR1")) if u32::from_le_bytes(*footer) as usize + TAIL < bytes)
 }
 
 fn write(mut file: Download, destination: &str) -> Result<()> {

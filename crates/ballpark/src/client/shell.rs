@@ -38,7 +38,7 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
             names.refresh(client).await;
         }
         let prompt = if pending.is_empty() { "ballpark> " } else { "       -> " };
-        let (line, ended) = match editor.readline(if interactive { prompt } else { "" }) {
+        let (line, ended) = match if interactive { editor.readline(prompt) } else { piped_line() } {
             Ok(line) => (line, false),
             Err(ReadlineError::Interrupted) => {
                 pending.clear();
@@ -66,6 +66,15 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
             }
             _ => {}
         }
+    }
+}
+
+/// The editor would drop a carriage return, and obey a backspace, even inside a text.
+fn piped_line() -> Result<String, ReadlineError> {
+    let mut line = String::new();
+    match std::io::stdin().read_line(&mut line)? {
+        0 => Err(ReadlineError::Eof),
+        _ => Ok(line.strip_suffix('\n').unwrap_or(&line).into()),
     }
 }
 

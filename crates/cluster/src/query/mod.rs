@@ -12,6 +12,7 @@ mod costs;
 mod local;
 mod metrics;
 mod nested;
+mod nonces;
 mod online;
 mod pacing;
 mod pilot;
@@ -75,6 +76,7 @@ pub(crate) struct Queries {
     registry: Arc<Registry>,
     throttle: throttle::Throttle,
     undelivered: Undelivered,
+    nonces: Arc<nonces::Nonces>,
     metrics: Metrics,
     ended_shuffles: Ended,
     scans: SharedScans,
@@ -96,6 +98,7 @@ impl Queries {
             registry: Arc::default(),
             throttle: throttle::Throttle::new(),
             undelivered: Undelivered::default(),
+            nonces: Arc::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
             scans: SharedScans::new(share_reads),

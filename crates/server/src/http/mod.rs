@@ -33,8 +33,9 @@ pub use self::load::{FILES_KEY, ImportLine, ImportRequest, Sources};
 use crate::door::Visitor;
 use crate::earshot::Earshot;
 use crate::flight::Flight;
-use crate::gateway::{Gateway, MAX_SQL_BYTES};
+use crate::gateway::{Gateway, MAX_SQL_BYTES, check_sql};
 use crate::status::Status;
+use crate::text::only_reads;
 
 /// How long a client may pause in the middle of a request's body.
 const STALL: Duration = Duration::from_secs(120);
@@ -46,6 +47,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/query", post(query))
         .route("/v1/query/{id}", delete(cancel))
         .route("/v1/query/{id}/focus", put(focus))
+        .route("/v1/nonce", post(nonce))
         .merge(load::routes())
         .route("/v1/export", post(export::export))
         .route("/v1/tables/{name}/schema", get(table))
@@ -116,6 +118,7 @@ struct QueryBody {
     #[serde(flatten)]
     request: QueryRequest,
     parameters: Option<Vec<Box<RawValue>>>,
+    nonce: Option<String>,
 }
 
 async fn query(
@@ -126,11 +129,19 @@ async fn query(
 ) -> Result<Response, Refusal> {
     let caller = gateway.authenticate(bearer(&asked))?;
     let body = sql_body(body).await?;
-    let QueryBody { mut request, parameters } = serde_json::from_slice(&body)
+    let QueryBody { mut request, parameters, nonce } = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
     if let Some(values) = parameters {
         request.sql = parameters::bind(&request.sql, &values)
             .inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
+    }
+    if let Some(nonce) = nonce {
+        check_sql(&request.sql)
+            .inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
+        if !only_reads(&request.sql) {
+            let spent = gateway.coordinator.spend_nonce(nonce).await;
+            spent.inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
+        }
     }
     let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?;
     let (media_type, body) = match asked.get(header::ACCEPT).is_some_and(|kind| kind == arrow::MEDIA_TYPE) {
@@ -145,6 +156,10 @@ async fn query(
         (header::HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, body).into_response())
+}
+
+async fn nonce(State(gateway): State<Arc<Gateway>>, _: Authenticated) -> Json<Value> {
+    Json(json!({ "nonce": gateway.coordinator.issue_nonce() }))
 }
 
 async fn cancel(

@@ -18,12 +18,19 @@ pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
             format!("the SQL takes {wanted} parameters, written $1, $2 and so on, but {} came", values.len());
         return Err(Error::user("bad_request", message));
     }
-    let expression = |value: &RawValue| match serde_json::from_str::<Vec<&RawValue>>(value.get()) {
-        Ok(items) if items.is_empty() => Ok("SELECT NULL WHERE false".into()),
-        Ok(items) => Ok(items.into_iter().map(scalar).collect::<Result<Vec<_>>>()?.join(", ")),
-        Err(_) => scalar(value),
-    };
-    text::bind(sql, &values.iter().map(|value| expression(value)).collect::<Result<Vec<_>>>()?)
+    let outside_in = text::parameters_outside_in(sql);
+    let expression =
+        |(number, value): (usize, &RawValue)| match serde_json::from_str::<Vec<&RawValue>>(value.get()) {
+            // Anywhere else it would stand for a NULL.
+            Ok(items) if items.is_empty() && outside_in.contains(&number) => Err(Error::user(
+                "bad_request",
+                format!("an empty list must follow IN, as in id IN ${number}"),
+            )),
+            Ok(items) if items.is_empty() => Ok("SELECT NULL WHERE false".into()),
+            Ok(items) => Ok(items.into_iter().map(scalar).collect::<Result<Vec<_>>>()?.join(", ")),
+            Err(_) => scalar(value),
+        };
+    text::bind(sql, &(1..).zip(values.iter().map(Box::as_ref)).map(expression).collect::<Result<Vec<_>>>()?)
 }
 
 fn scalar(written: &RawValue) -> Result<String> {

@@ -146,6 +146,13 @@ struct Portal {
     reply: Option<Reply>,
 }
 
+impl Portal {
+    /// Once it has run. Its table may have been altered since.
+    fn columns(&self) -> Option<SchemaRef> {
+        Some(self.reply.as_ref()?.rows.as_ref()?.schema())
+    }
+}
+
 impl Conversation {
     /// Answers until the client leaves, or until a coordinator that is stopping can send it away.
     async fn hold(&mut self, visitor: &Visitor) -> io::Result<()> {
@@ -233,6 +240,7 @@ impl Conversation {
     }
 
     async fn script(&mut self, script: &str) -> Result<()> {
+        wire::require_utf8(script)?;
         afford_tokens(script)?;
         let statements = text::statements(script);
         if statements.is_empty() {
@@ -253,6 +261,7 @@ impl Conversation {
     }
 
     fn parse(&mut self, Parse { name, query, mut type_oids, .. }: Parse) -> Result<Out> {
+        wire::require_utf8(&query)?;
         afford_tokens(&query)?;
         let sql = match text::statements(&query)[..] {
             [] => String::new(),
@@ -307,8 +316,9 @@ impl Conversation {
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Out> {
-        let sql = find(&mut self.portals, name)?.sql.clone();
-        let described = self.describe(&sql).await?;
+        let portal = find(&mut self.portals, name)?;
+        let (sql, known) = (portal.sql.clone(), portal.columns());
+        let described = if known.is_some() { known } else { self.describe(&sql).await? };
         let portal = find(&mut self.portals, name)?;
         *portal.described.lock() = described.clone().map(|it| Told::new(it, &sql, portal.value_bytes));
         Ok(description(described.as_ref(), &portal.formats))
@@ -317,7 +327,11 @@ impl Conversation {
     async fn describe(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
         match Cursor::of(sql)? {
             Some(Cursor::Fetch { name, .. }) => {
-                self.session.describe(&find(&mut self.portals, &name)?.sql).await
+                let portal = find(&mut self.portals, &name)?;
+                match portal.columns() {
+                    None => self.session.describe(&portal.sql).await,
+                    known => Ok(known),
+                }
             }
             Some(_) => Ok(None),
             None => self.session.describe(sql).await,
@@ -390,7 +404,7 @@ impl Conversation {
     /// A cursor is a portal that SQL names.
     async fn obey(&mut self, cursor: Cursor<'_>) -> Result<Reply> {
         Ok(match cursor {
-            Cursor::Declare { query, .. } if text::changes_tables(query) => {
+            Cursor::Declare { query, .. } if !text::only_reads(query) => {
                 return Err(Error::user("bad_sql", "a cursor takes a query"));
             }
             Cursor::Declare { name, query } => {
@@ -399,7 +413,8 @@ impl Conversation {
                     value_bytes: None,
                     formats: Vec::new(),
                     described: Described::default(),
-                    reply: None,
+                    // Its rows are those of this moment, and not of its first FETCH.
+                    reply: Some(self.run_in_session(query, false).await?),
                 };
                 self.make_room(portal.sql.len())?;
                 keep(&mut self.portals, name, portal, MAX_PORTALS)?;

@@ -177,6 +177,9 @@ impl Session {
 
     /// It is a task of its own, so that neither a cancel nor a lost connection leaves it half done.
     async fn roll_back(&mut self) -> Result<()> {
+        if let Some(settings) = self.transaction.settings.take() {
+            self.settings = settings;
+        }
         let (transaction, gateway) = (std::mem::take(&mut self.transaction), self.gateway.clone());
         let Some(caller) = self.changer.take() else { return Ok(()) };
         tokio::spawn(async move { transaction.take_back(&gateway, &caller).await })
@@ -229,6 +232,7 @@ impl Session {
                 Reply::tag(tag)
             }
             Command::Set(name, value) => {
+                self.transaction.settings.get_or_insert_with(|| self.settings.clone());
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
             }
             Command::Show(name) => Reply::rows(self.show(&name, &caller)?),

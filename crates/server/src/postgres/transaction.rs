@@ -4,6 +4,8 @@
 //! a transaction too, here called a *batch*: if one fails, its client believes that none has happened. So a change runs only if
 //! it can be taken back, or if it ends its batch, so that nothing can fail after it. Others see it meanwhile.
 
+use std::collections::BTreeMap;
+
 use ballpark_catalog::{Change, View};
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
@@ -16,6 +18,8 @@ pub struct Transaction {
     /// Whether a BEGIN has made it outlast its batch.
     pub is_begun: bool,
     pub has_savepoint: bool,
+    /// Ballpark's settings as they were, if it has changed any.
+    pub settings: Option<BTreeMap<String, String>>,
     /// The oldest first.
     added: Vec<Added>,
     /// Whether it has had a change that cannot be taken back.

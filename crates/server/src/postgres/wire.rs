@@ -10,6 +10,8 @@ use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, p
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::cancel::CancelRequest;
+use pgwire::messages::extendedquery::Parse;
+use pgwire::messages::simplequery::Query;
 use pgwire::messages::startup::{Authentication, ParameterStatus, PasswordMessageFamily};
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
@@ -181,6 +183,7 @@ impl Decoder for Bounded {
         held.resize(*unanswered + before).map_err(io::Error::other)?;
         let message = match received.first() {
             Some(b'p') => password(received),
+            Some(b'Q' | b'P') if has_other_encoding(received) => codec.decode(received)?.map(without_text),
             _ => codec.decode(received)?,
         };
         *unanswered += before - received.len();
@@ -192,6 +195,33 @@ impl Decoder for Bounded {
             None if received.len() > *limit => Err(PgWireError::MessageTooLarge(*limit, received.len())),
             message => Ok(message),
         }
+    }
+}
+
+/// Whether a whole Query or Parse has come, with SQL that pgwire would mangle since it is not UTF-8.
+fn has_other_encoding(received: &[u8]) -> bool {
+    let length = received.get(1..5).and_then(|it| it.try_into().ok()).map(u32::from_be_bytes);
+    let Some(body) = length.and_then(|length| received.get(5..=length as usize)) else { return false };
+    let sql = body.split(|byte| *byte == 0).nth(usize::from(received[0] == b'P'));
+    sql.is_some_and(|sql| str::from_utf8(sql).is_err())
+}
+
+/// Stands for such SQL until its turn comes to be refused. No client can send it.
+const NOT_UTF8: &str = "\0";
+
+fn without_text(mut message: In) -> In {
+    if let In::Query(Query { query, .. }) | In::Parse(Parse { query, .. }) = &mut message {
+        *query = NOT_UTF8.into();
+    }
+    message
+}
+
+pub fn require_utf8(sql: &str) -> Result<(), Error> {
+    match sql {
+        NOT_UTF8 => {
+            Err(Error::user(BAD_ENCODING, "this SQL is not UTF-8, which is the only encoding; convert it"))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -214,6 +244,7 @@ impl Encoder<Out> for Bounded {
 pub const STALE_STATEMENT: &str = "stale_statement";
 
 pub const ZERO_BYTE: &str = "zero_byte";
+const BAD_ENCODING: &str = "bad_encoding";
 
 pub fn error(severity: &str, error: &Error) -> Out {
     let sql_state = match (error.kind, error.code.as_str()) {
@@ -233,7 +264,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "unsupported" | STALE_STATEMENT) => "0A000",
         (_, "too_large") => "54000",
         (_, "not_rolled_back" | "outcome_unknown") => "40003",
-        (_, ZERO_BYTE) => "22021",
+        (_, ZERO_BYTE | BAD_ENCODING) => "22021",
         (Kind::User, _) => "22000",
         (Kind::Transient, _) => "53000",
         (Kind::Bug, _) => "XX000",

@@ -72,20 +72,14 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
     Ok(())
 }
 
-/// The query as text that means the same. Left to itself, sqlparser prints two apostrophes as one, and `- -1` as a comment.
+/// The query as text that means the same. Left to itself, sqlparser prints `- -1` as a comment.
 pub fn printed(mut query: Query) -> String {
+    ballpark_plan::make_printable(&mut query);
     let _ = ast::visit_expressions_mut(&mut query, |expr| {
-        match expr {
-            Expr::Value(literal)
-                if let Value::SingleQuotedString(text) = &literal.value
-                    && text.contains('\'') =>
-            {
-                literal.value = Value::EscapedStringLiteral(text.clone())
-            }
-            Expr::UnaryOp { expr: inner, .. } if matches!(**inner, Expr::UnaryOp { .. }) => {
-                **inner = Expr::Nested(inner.clone())
-            }
-            _ => {}
+        if let Expr::UnaryOp { expr: inner, .. } = expr
+            && matches!(**inner, Expr::UnaryOp { .. })
+        {
+            **inner = Expr::Nested(inner.clone())
         }
         ControlFlow::<()>::Continue(())
     });

@@ -1,0 +1,175 @@
+"""What a driver, psql or a browser sends is what is run, and it is run once."""
+
+import datetime
+import http.server
+import json
+import re
+import shutil
+import threading
+
+import psycopg
+import pytest
+from harness import Refused
+from playwright.sync_api import sync_playwright
+from test_security import ONE, postgres
+
+
+def test_sql_that_is_not_utf8_is_refused(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t (s VARCHAR)")
+    cluster.sql("INSERT INTO t VALUES ('Müller \ufffd')")
+    with postgres(cluster, cluster.token) as db:
+        for sql in ["INSERT INTO t VALUES ('Möller')", "DELETE FROM t WHERE s <> 'Müller'"]:
+            for prepare in [False, True]:
+                with pytest.raises(psycopg.errors.CharacterNotInRepertoire):
+                    db.execute(sql.encode("latin1"), prepare=prepare)
+        assert db.execute("SELECT s FROM t WHERE s = 'Müller \ufffd'").fetchall() == [("Müller \ufffd",)]
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[1]]
+
+
+def test_a_text_beside_a_duration_is_an_interval_or_an_error(up):
+    cluster = up(ONE)
+    cluster.load("trips", "SELECT TIMESTAMP '2026-01-01' AS began, began + to_minutes(10 * i) AS ended FROM range(-9, 200) r(i)")
+    count = "SELECT COUNT(*) FROM trips WHERE ended - began"
+    for test in ["> '30 minutes'", "> '00:30:00'", "BETWEEN '-0:30:00.5' AND '25:00:00'", "IN ('1 day 0:30:00')", "< '1 day -23:30:00'"]:
+        cluster.check(f"{count} {test}")
+    for nonsense in ["> 'banana'", "> '42'", "> began::VARCHAR", "< GREATEST(ended - began, 'banana')"]:
+        with postgres(cluster, cluster.token) as db, pytest.raises(psycopg.Error):
+            db.execute(f"{count} {nonsense}")
+    with postgres(cluster, cluster.token) as db:
+        assert db.execute(f"{count} > %t", [datetime.timedelta(minutes=30)]).fetchall() == [(196,)]
+
+
+def test_a_place_in_parentheses_orders_the_rows(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id, i * 7 % 1000 AS g FROM range(1000) r(i)")
+    for rows in ["SELECT id, g FROM t", "SELECT g, SUM(id) FROM t GROUP BY (1)", "SELECT id, g FROM t UNION ALL SELECT 5000, 5000"]:
+        cluster.check(f"{rows} ORDER BY ((2)) DESC LIMIT 2", ordered=True)
+    assert cluster.sql("SELECT id FROM t ORDER BY $1 DESC LIMIT 2", parameters=[1]) == [[999], [998]]
+
+
+def test_an_empty_list_never_stands_for_a_null(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id FROM range(10) r(i)")
+    assert cluster.sql("SELECT COUNT(*) FROM t WHERE id NOT IN $1", parameters=[[]]) == [[10]]
+    with pytest.raises(Refused, match="must follow IN"):
+        cluster.sql("SELECT COUNT(*) FROM t WHERE id NOT IN (0, $1)", parameters=[[]])
+
+
+def test_a_subquery_whose_bounds_are_selected_keeps_its_tables_and_its_digits(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id, 9007199254740993 AS big FROM range(10) r(i)")
+    cluster.load("u", "SELECT 1 AS k")
+    with postgres(cluster, cluster.token) as db:
+        for source in ["u, t", "(t CROSS JOIN u)"]:
+            for name in ["t", "t (id)"]:
+                with pytest.raises(psycopg.errors.UndefinedColumn):
+                    db.execute(f"WITH {name} AS (SELECT 1 AS id) SELECT s_low FROM (SELECT SUM(t.id) AS s FROM {source}) x")
+        value, low, high = db.execute("SELECT s, s_low, s_high FROM (SELECT MAX(big) AS s FROM t) x").fetchone()
+        assert low < value == 9007199254740993 < high
+
+
+def test_a_change_may_have_any_text(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t (s VARCHAR, n INTEGER)")
+    for text in ["a''b", "x = ''", r"say \'hi\'", "\\'\n\\n'' é \\"]:
+        cluster.sql("INSERT INTO t VALUES ($1, 1)", parameters=[text])
+        cluster.sql("UPDATE t SET s = s || $1, n = 2 WHERE s = $1", parameters=[text])
+        cluster.sql("CREATE OR REPLACE VIEW v AS SELECT s, n, $1 AS same FROM t", parameters=[text])
+        assert cluster.sql("SELECT * FROM v") == [[text * 2, 2, text]]
+        assert cluster.sql("DELETE FROM t WHERE s = $1", parameters=[text * 2]) == [["deleted 1 row"]]
+
+
+def test_a_change_that_the_browser_repeats_is_made_once(up):
+    """Chromium sends a request again if its connection closes before the reply. A load balancer may pick any coordinator for each."""
+    cluster = up(f"{ONE} --coordinators 3")
+    cluster.sql("CREATE TABLE t AS SELECT 100 AS v")
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser:
+        page = browser.new_page()
+
+        def repeat(route):
+            if "UPDATE" in route.request.post_data:
+                assert json.loads(cluster.http("POST", "/v1/query", route.request.post_data_buffer, url=first).readlines()[-1])["state"] == "exact"
+            route.continue_()
+
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        page.route("**/v1/query", repeat)
+        for first, left in zip(cluster.urls, [90, 80]):
+            page.get_by_label("SQL").fill("UPDATE t SET v = v - 10")
+            page.keyboard.press("Control+Enter")
+            page.locator("#state", has_text=re.compile("Failed|Exact")).wait_for()
+            assert cluster.sql("SELECT v FROM t") == [[left]]
+            page.get_by_text("look before you run it again").wait_for()
+
+
+def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path):
+    """Under HTTP/1.0, which nginx speaks unless told otherwise, a reply ends when its connection does."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
+    whole, file = cluster.http("POST", "/v1/export", {"table": "t"}).read(), tmp_path / "t.parquet"
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(whole[:sent])
+
+        do_POST = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        for sent in [len(whole), 0, 4, len(whole) // 2, len(whole) - 1]:
+            done = cluster.run("export", "t", file, check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{proxy.server_port}"})
+            assert (done.returncode == 0, file.read_bytes() == whole) == (sent == len(whole), True), done.stderr
+        proxy.shutdown()
+
+
+def test_a_rollback_takes_a_setting_back(up):
+    """That is all that a pool does before it lends a connection again."""
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token, autocommit=False) as db:
+        for end, left in [(db.rollback, "exact"), (db.commit, "0.1")]:
+            db.execute("SET ballpark.until = '10%'")
+            end()
+            db.rollback()
+            assert db.execute("SHOW ballpark.until").fetchall() == [(left,)]
+
+
+def test_a_cursor_has_the_rows_of_when_it_was_declared(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id FROM range(5) r(i)")
+    with postgres(cluster, cluster.token, autocommit=False) as db, db.cursor("c") as cursor:
+        cursor.execute("SELECT * FROM t ORDER BY id")
+        cluster.sql("DELETE FROM t")
+        cluster.sql("ALTER TABLE t ADD COLUMN s VARCHAR")
+        assert cursor.fetchmany(2) + cursor.fetchall() == [(id,) for id in range(5)]
+
+
+def test_a_piped_script_keeps_every_letter_of_its_texts(up):
+    cluster = up(ONE)
+    cluster.run("query", input="CREATE TABLE t (s VARCHAR); -- new\r\nINSERT INTO t VALUES ('a\r\nb\bc');\r\n\\q\r\n")
+    assert cluster.sql("SELECT s FROM t") == [["a\r\nb\bc"]]
+
+
+def test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
+    """The first three are Ibis's, and the last is a parameter in JDBC's simple mode."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 0.123456789::DOUBLE AS x")
+    for value in [
+        "ROUND(CAST(x AS DECIMAL), 5)",
+        "LOG(CAST(2 AS DECIMAL), CAST(x AS DECIMAL))",
+        "CAST(x AS DECIMAL) % CAST(2 AS DECIMAL)",
+        "('1.234567'::numeric)",
+    ]:
+        with pytest.raises(Refused, match="three places"):
+            cluster.sql(f"SELECT {value} FROM t")
+    cluster.check("SELECT ROUND(x::NUMERIC, 3), '1.2500'::NUMERIC, x::DECIMAL FROM t")
+
+
+@pytest.mark.xfail(strict=True)
+def test_what_ibis_rounds_is_rounded_once(up):
+    """DuckDB gives 0.13 for this SQL too, but Ibis writes it for PostgreSQL."""
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        assert db.execute("SELECT CAST(ROUND(CAST(0.1246e0 AS DECIMAL), 2) AS DOUBLE PRECISION)").fetchall() == [(0.12,)]
