@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, had the terminal show means near 10^18, -10^18, 10^31 and 10^-19. Each held its truth. The
+console was not tried.

@@ -2,6 +2,8 @@
 
 **How it showed.** `id < 5 OR EXISTS (SELECT 1 FROM t other WHERE t.id > 1000)` had not ended after 30 s, on 400,000 rows.
 
+**Found by.** The engineer who tried to break [the first fix](bug-an-exists-with-no-key-paired-every-row.md).
+
 **Cause.** [The first fix](bug-an-exists-with-no-key-paired-every-row.md) knew only a join with no condition.
 
 **Fix.** One row of the subquery is enough whenever the condition names none of its columns.
@@ -10,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, asked it under NOT, as semi and anti joins, of no rows, and in random correlated queries. All
+that were answered were right.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, cast the constants of limits, percentiles, windows, patterns and writes. Names and answers
+held, but [a cast hid constants that are refused](bug-a-cast-hid-a-constant.md). `date_part` of a cast name is refused.

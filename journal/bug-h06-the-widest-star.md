@@ -15,4 +15,5 @@ and only a change to DataFusion would shorten the loop.
 
 **Cost.** A `*` of between 2,500 and 10,000 columns from several tables is refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, sent eleven more wide queries, with repeated stars, EXCLUDE, subqueries and joins in
+parentheses. Each was refused within 0.3 s. The tables of a semi join count toward the limit, though `*` does not stand for them.

@@ -12,7 +12,6 @@ inside another. Nothing counted the columns that a `*` stands for, or those thre
 **Test.** `test_what_could_be_planned_for_ever_is_refused` in `tests/defects/test_types.py`.
 
 **Cost.** New limits, in docs/sql.md. A `SELECT *` of 10,000 columns was just within them, and has [a limit of its own](bug-h06-the-widest-star.md).
-That is open: `test_the_widest_select_stops_being_planned_at_its_timeout` is expected to fail.
 
 **Who tried to break it.** A second engineer, who did not write it, sent some thirty more such statements to nodes under a hard limit. Aliases, places and named windows
 [broke it](bug-copies-of-what-is-named.md), and that is fixed.

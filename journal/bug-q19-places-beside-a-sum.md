@@ -3,6 +3,8 @@
 **How it showed.** `SELECT SUM(price) .. UNION ALL SELECT 0.125` gave 0.125, where DuckDB gives 0.1. So did a column in LEAST, CASE, COALESCE or VALUES, and what
 `IN (SELECT ..)` seeks. And `SUM(id) // 7` was refused if the query had any decimal with no places, which 255d56e had answered.
 
+**Found by.** The engineer who tried to break [the first fix](bug-q19-numbers-that-are-not-duckdbs.md).
+
 **Cause.** DuckDB drops places when a shared type would need over 38 digits. Our types do not show where that is, since our products are wider, and one
 type stands for both HUGEINT and DECIMAL(38, 0). [The first fix](bug-q19-numbers-that-are-not-duckdbs.md) guessed once for the whole query.
 
@@ -15,4 +17,5 @@ The same types decide `//`, a median and a cast to HUGEINT, so the refusals of t
 **Cost.** One more walk of each plan. Such answers have fewer places than PostgreSQL's. A plan does not show parentheses around the first branches of a
 chain of unions, so there a number is rounded once where DuckDB may round it twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, asked 3,800 random queries of mixed exact numbers, and some sixty by hand. They found [six
+more ways](bug-q19-more-numbers.md) to a type that is not DuckDB's.

@@ -2,6 +2,8 @@
 
 **How it showed.** `VALUES (DATE '2026-01-01'), ('2026-01-02')` was refused. `INSERT .. SELECT * FROM (VALUES ('01234'), (90210))` stored '1234'.
 
+**Found by.** The engineer who tried to break [Q03](bug-q03-insert-of-several-rows.md).
+
 **Cause.** DataFusion types VALUES before any cell is adapted, and knows no type for a text and a date. And a text always took the type of its neighbours, where in
 DuckDB one that comes first does not.
 
@@ -11,4 +13,5 @@ DuckDB one that comes first does not.
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, tried twenty more lists, in queries and INSERTs. [A text before a date lost its
+time](bug-more-texts-lost-part-of-a-time.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** `MEDIAN(x) OVER (ORDER BY day RANGE 2 PRECEDING)` looked two months back. A sliding BIT_XOR of a frame with no value was 0, and not NULL. Random windows found both.
 
+**Found by.** The engineer who tried to break [Q11](bug-q11-range-offset-rounded.md), with random windows.
+
 **Cause.** A bare offset is turned to days as a call is adapted, and a median took another branch there. DataFusion's BIT_XOR does not count its values.
 
 **Fix.** Every call has its days counted. A BIT_XOR is NULL where a count over its frame is 0.
@@ -10,4 +12,5 @@
 
 **Cost.** A count beside each BIT_XOR over a window.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, asked some 1,800 random windows. Medians and BIT_XOR were right, but for [one of random
+numbers](bug-a-range-missed-the-peers-of-an-endless-key.md). They also found that [IGNORE NULLS was ignored](bug-a-clause-of-a-call-was-ignored.md).

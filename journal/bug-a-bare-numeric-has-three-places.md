@@ -1,0 +1,16 @@
+# Drivers lost places in a bare NUMERIC
+
+**How it showed.** In Ibis, `x.round(5)` gave 0.123 for 0.123456789, and `log2` was off in its third digit. JDBC's simple mode stored 1.234567 as 1.235.
+
+**Found by.** A tester of the clients.
+
+**Cause.** They write a NUMERIC with no precision, which in PostgreSQL loses nothing. Here it is DuckDB's, with three places.
+
+**Fix.** The same SQL must have DuckDB's number through every client, so the type stays. The forms in which those drivers would lose places are refused. One is
+open: rounding to two places or fewer rounds to three first, and `ROUND(x::NUMERIC, 2)` is too common to refuse.
+
+**Test.** `test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places`, `test_what_ibis_rounds_is_rounded_once` in `tests/defects/test_drivers.py`.
+
+**Cost.** Ibis cannot round to over three places, or take `log2`, a logarithm to a base or the remainder of floats. The second test is expected to fail.
+
+**Who tried to break it.** Nobody yet.

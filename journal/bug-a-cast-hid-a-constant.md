@@ -1,0 +1,16 @@
+# A cast hid a constant that is refused
+
+**How it showed.** `LAG(x, NULL::INT)`, `NTH_VALUE(x, '-1'::INT)` and `STRING_AGG(x, NULL::TEXT)` had values where DuckDB has NULL. A driver's parameter has
+such a cast.
+
+**Found by.** The engineer who tried to break the second round of fixes to SQL.
+
+**Cause.** The refusals looked only for a bare constant.
+
+**Fix.** They look through casts, also for SUBSTR and `split_part`.
+
+**Test.** `test_a_cast_hides_no_constant_that_is_refused` in `tests/defects/test_types.py`.
+
+**Cost.** Those refusals.
+
+**Who tried to break it.** Nobody yet.

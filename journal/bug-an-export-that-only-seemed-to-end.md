@@ -1,0 +1,16 @@
+# An export that broke off behind nginx replaced the last good one
+
+**How it showed.** Its coordinator died, and `ballpark export` exited 0 with half a file.
+
+**Found by.** A tester of the clients.
+
+**Cause.** nginx speaks HTTP/1.0 to the coordinator by default, where a broken connection looks like the end of the reply.
+
+**Fix.** The file is kept, here or in an object store, only if it ends as Parquet does. A backup already verifies each segment, and a query or an import waits
+for its last line.
+
+**Test.** `test_an_export_that_only_seems_to_end_replaces_no_file` in `tests/defects/test_drivers.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,16 @@
+# A query of a subquery's bounds read the wrong table, and rounded an exact value
+
+**How it showed.** It read a stored table in the place of a CTE of that name, if the name followed a comma or a parenthesis. With no `until`, 9007199254740993
+came back as a double, with no notice.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The subquery is run by itself, and was searched for the names of CTEs only after FROM and JOIN. Its estimated columns were always made doubles.
+
+**Fix.** It is searched after commas and parentheses too, and such a query is refused. With no `until` only the bounds are doubles.
+
+**Test.** `test_a_subquery_whose_bounds_are_selected_keeps_its_tables_and_its_digits` in `tests/defects/test_drivers.py`.
+
+**Cost.** A column there that has the name of an earlier CTE may be refused too.
+
+**Who tried to break it.** Nobody yet.
