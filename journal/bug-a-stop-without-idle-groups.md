@@ -16,4 +16,4 @@ or one would sort after a full `LIMIT`; or there are 20 groups with more rows th
 **Cost.** Some such queries run to their exact answer though no group is idle: under 20 groups by a text that repeats, or under a filter that is no range of the key;
 and groups with fewer rows than the small table. They have their intervals on the way.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it asked some 60 other such joins. Plain ones held under every `HAVING`, order and key, but large idle groups, a focus, and picks in an outer query [broke it](bug-idle-groups-that-decide.md).

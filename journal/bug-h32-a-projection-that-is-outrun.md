@@ -12,4 +12,4 @@ A refresh that keeps failing or being overtaken gains no more time, and once a c
 
 **Cost.** Under such a trickle each load takes as long as a refresh. That may be minutes, and the load that catches up takes up to three times as long. Drop the projection if quick loads matter more.
 
-**Who tried to break it.** A second engineer, who did not write it, stopped the workers for 95% of the time under a trickle of loads, so that the leader's steps took a minute. A load waited its minute in vain, so the longer waits above were added. With those, the next took 94 s and caught up, the one after kept up in 43 s, and the answer equalled DuckDB's. Nobody else has tried the longer waits.
+**Who tried to break it.** A second engineer, who did not write it, stopped the workers for 95% of the time under a trickle of loads, so that the leader's steps took a minute. A load waited its minute in vain, so the longer waits above were added. With those, the next took 94 s and caught up, the one after kept up in 43 s, and the answer equalled DuckDB's. A tester then raced three trickles, of rows and of partners, through two coordinators for 150 s, with workers killed, paused and stalled, and clients that gave up 36 times. All 67 loads went in, the slowest in 29 s, the projection was current 2 s after, and 72 answers equalled those of the tables. No load waited for over a minute, so the longest waits were not reached.

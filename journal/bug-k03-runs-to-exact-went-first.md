@@ -3,6 +3,8 @@
 **How it showed.** Under three times its capacity, the cluster answered at 65% to 69.7% of it for 10 s at a time, where 70% is promised.
 `overload_fixed` with seed 7919 showed it again at `490106c`: 8.7 answers a second, of 12.7.
 
+**Found by.** The fault suite, with a new seed.
+
 **Cause.** No round was ever read in the background. In that run no worker so much as started a background thread. A query in the background is urgent
 while it has rounds that are read and not yet published, and since `386d406` the rounds of a stage counted as such before the stage was sent.
 So a run to exact kept the priority of its age. Under overload it is the oldest query of all, and went ahead of 300 that were waiting.
@@ -15,4 +17,4 @@ The metric `urgent_rounds` counted them as meant, and not as sent.
 
 **Cost.** On a saturated cluster a run to exact waits, as the design says: in `overload_fixed`, about 5 s from usable to exact, where it was 0.6.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried to starve five runs to exact, on two cores, behind 30 analysts who never paused. Plain, nested, shuffled and twice-read ones took 39 to 59 s, where they had taken 0.6 to 4.4, and all equalled DuckDB. Beside two spinning programs the slowest took 27 s.

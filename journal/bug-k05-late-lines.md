@@ -2,6 +2,8 @@
 
 **How it showed.** On machines of 2 cores, 10 of 10,530 gaps between lines were of 1.0 to 1.13 s, and a burst of 200 heavy queries had first lines after more than a second.
 
+**Found by.** Checks of the promises on separate machines.
+
 **Cause.** A want of processor time. A burst costs its coordinator about a quarter of a second, and the kernel gives its threads no more than any thread that computes for a worker.
 Heartbeats that fall due meanwhile wait behind the queries that are arriving, and had only 0.3 s to spare. Seconds, in bursts of 200 that met 24 running queries, at `490106c`:
 
@@ -22,4 +24,4 @@ Runs to exact [are in the background again](bug-k03-runs-to-exact-went-first.md)
 
 **Cost.** A waiting stream has two fifths more lines. On two cores, a worker gets a third of the share of any other busy program.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it followed five queries on two cores, behind 30 analysts and then beside two spinning programs. No gap between lines passed 0.51 s. A burst of 200 was not tried.

@@ -11,4 +11,4 @@ there, and without a directory it reads only the rows that it seeks.
 
 **Cost.** A query with such a lookup that is resumed from an earlier release's token shows no estimates before its exact answer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it resumed seven joins, chained, left, semi and nested, from an index lookup onto a hash lookup and back. No fraction fell, and all equalled DuckDB. One that is resumed from a hash lookup onto an index lookup has no more estimates before its exact answer.

@@ -597,6 +597,15 @@ def test_I13_a_quotient_by_a_negative_zero_has_no_lower_bound(up):
     assert all(update["rows"][0][0]["low"] is None for update in ask(cluster, sql, 5))
 
 
+def test_I13_a_whole_number_may_be_made_a_negative_zero(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT CASE WHEN i = 777777 THEN 0 ELSE -100 - i % 900 END::INT AS depth {ROWS}")
+    for divisor in ("-(depth::DOUBLE)", "depth * -0.3048::DOUBLE"):
+        sql = f"SELECT AVG(1 / ({divisor})) FROM shipments"
+        assert cluster.duckdb.execute(sql).fetchall() == [(-math.inf,)]
+        assert all(update["rows"][0][0]["low"] is None for update in ask(cluster, sql, 5))
+
+
 def test_a_left_join_of_few_groups_does_not_stop_without_those_that_have_no_partner(up):
     """With under 20 groups all of them decide when the answer is usable, and no estimate has the idle lanes."""
     cluster = up(SMALL)
@@ -735,3 +744,88 @@ def test_a_new_focus_is_shown_while_a_round_is_held_up(up, rows):
         assert {row[0] for row in now["rows"]} == {*lanes} | {row[0] for row in before["rows"][:5]}
         assert now["rows"][:5] == before["rows"][:5]
     assert (now["rows"], now["relative_error"]) == (before["rows"], before["relative_error"])
+
+
+def load_means(cluster, lanes):
+    """In each lane the mean of `x` and the median of `m` are 0, with a standard error of 1 once a sixteenth is read."""
+    error = 100 / math.sqrt(12) * math.sqrt(15 * lanes / 2000000)
+    rows = f"SELECT (i % {lanes})::INT AS lane, 100 * {uniform(1)} / {error} AS x {ROWS}"
+    cluster.load("shipments", f"SELECT lane, x - AVG(x) OVER w AS x, (x - MEDIAN(x) OVER w) / SQRT(3) AS m FROM ({rows}) WINDOW w AS (PARTITION BY lane)")
+
+
+@pytest.mark.parametrize("value", ["1 / ABS(AVG(x + 0.3))", "1 / MEDIAN(m + 0.3)"])
+def test_a_divisor_with_a_slack_covers_at_a_low_confidence(up, value):
+    """Neither error is a gradient, and each was as narrow as the confidence that was asked for."""
+    cluster = up(SMALL)
+    load_means(cluster, 20)
+    sql = f"SELECT lane, {value} FROM shipments GROUP BY lane"
+    held = [held for _, held in verdicts(cluster, ask(cluster, sql, 60, confidence=0.3), sql)]
+    if held:
+        assert_covers(sum(held), len(held), 0.3)
+
+
+@pytest.mark.parametrize("value", ["1 / (MAX(mean) + 0.05)", "CASE WHEN MAX(mean) > -5.7 THEN MAX(mean) END"])
+def test_what_is_stated_only_while_an_extreme_is_clear_of_a_limit_covers(up, value):
+    """The lower end of a MAX of estimates is clear only in the runs where it is too high."""
+    cluster = up(SMALL)
+    load_means(cluster, 20)
+    sql = f"SELECT {value} FROM (SELECT lane, AVG(x) AS mean FROM shipments GROUP BY lane)"
+    held = [held for _, held in verdicts(cluster, ask(cluster, sql, 1000), sql)]
+    assert held.count(False) <= 1 + len(held) / 10
+
+
+def test_a_left_join_does_not_stop_where_groups_without_a_partner_are_large_named_or_picked(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT (i % 30)::INT AS depot, (i % 101)::INT AS day, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
+    cluster.load("depots", "SELECT range::INT AS depot, (range // 7)::INT AS zone FROM range(40)")
+    cluster.load("docks", "SELECT LEAST(range, 30)::INT AS depot FROM range(1030)")
+    cluster.load("days", "SELECT range::INT AS day FROM range(101)")
+    rows = "FROM depots d LEFT JOIN shipments s ON s.depot = d.depot"
+    counts = f"(SELECT d.depot, COUNT(revenue) AS n {rows} GROUP BY 1)"
+
+    def stops(sql, **fields):
+        return stop(cluster, sql, until=0.1, seed=1, **fields)
+
+    lacking = [
+        "SELECT d.depot, COUNT(revenue) FROM docks d CROSS JOIN days y LEFT JOIN shipments s ON s.depot = d.depot AND s.day = y.day GROUP BY 1",
+        f"SELECT depot, n, SUM(n) OVER () FROM {counts} ORDER BY depot DESC OFFSET 10",
+        f"SELECT depot, n FROM {counts} QUALIFY ROW_NUMBER() OVER (ORDER BY n) <= 25",
+        f"SELECT depot, n FROM {counts} QUALIFY ROW_NUMBER() OVER (ORDER BY n) <= 3 ORDER BY n DESC LIMIT 3",
+        f"SELECT depot, n FROM {counts} WHERE n = (SELECT MIN(n) FROM {counts}) LIMIT 1",
+        f"""SELECT depot, n, daily FROM {counts} JOIN (SELECT day, SUM(revenue * day) AS daily FROM shipments GROUP BY 1) ON day = depot
+            ORDER BY daily DESC LIMIT 3""",
+    ]
+    stopped = [sql for sql in lacking if stops(sql)]
+    for sql in (f"SELECT zone, d.depot, COUNT(revenue) {rows} GROUP BY 1, 2", f"SELECT depot // 7 AS zone, n FROM {counts}"):
+        stopped += [sql] if stops(sql, focus={"column": "zone", "values": ["4"]}) else []
+    assert stopped == []
+    assert stops(f"SELECT d.depot, COUNT(revenue) {rows} LEFT JOIN days y ON y.day = s.day AND y.day > 5 GROUP BY 1")
+
+
+@pytest.mark.apart
+def test_a_round_that_began_in_one_outage_narrows_nothing_in_the_next(up):
+    cluster = up(SMALL)
+    cluster.load("events", f"SELECT {uniform(1)} AS revenue {ROWS}")
+    sql, lines = "SELECT AVG(revenue) FROM events", []
+    cluster.pause("worker-0"), cluster.pause("worker-1")
+    for earlier in cluster.updates(sql):
+        if earlier["elapsed_ms"] > 2000 and earlier["state"] == "waiting":
+            break
+    with ThreadPoolExecutor(1) as pool:
+        following = pool.submit(lambda: [lines.append(update) for update in cluster.updates(sql, max_step=1 / 16)])
+        try:
+            eventually(lambda: lines and lines[-1]["state"] == "waiting")
+            everywhere = len(earlier["unreachable"])
+            cluster.resume("worker-1")
+            eventually(lambda: 0 < len(lines[-1]["unreachable"]) < everywhere)
+            time.sleep(2)
+            cluster.pause("worker-1")
+            time.sleep(1.2)
+            cluster.resume("worker-0")
+            time.sleep(3)
+            shown = [line for line in lines if line["rows"]]
+        finally:
+            cluster.resume("worker-0"), cluster.resume("worker-1")
+        following.result()
+    assert shown == []
+    assert_same(lines[-1]["rows"], cluster.duckdb.execute(sql).fetchall())

@@ -150,6 +150,10 @@ impl Link {
         !self.silent.load(Relaxed) && self.state.lock().was_there.is_some_and(|then| then.elapsed() < lately)
     }
 
+    pub fn has_answered_since(&self, moment: std::time::Instant) -> bool {
+        self.state.lock().was_there.is_some_and(|then| then.into_std() >= moment)
+    }
+
     pub fn channel(&self) -> BoxCloneSyncChannel {
         self.state.lock().requests.get_or_insert_with(|| self.dial()).clone()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use datafusion_distributed::ChannelResolver;
@@ -73,6 +73,11 @@ impl Peers {
     /// Whether the node has answered something that was sent to it no longer ago than this.
     pub fn was_there_within(&self, address: &str, lately: Duration) -> bool {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.was_there_within(lately))
+    }
+
+    /// The same since a moment, though it may be silent by now.
+    pub fn has_answered_since(&self, address: &str, moment: Instant) -> bool {
+        self.0.links.lock().get(address).is_some_and(|watched| watched.link.has_answered_since(moment))
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use ballpark_transport::Peers;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 
 use super::until;
 use crate::task::Layout;
@@ -21,20 +22,21 @@ const LATELY: Duration = Duration::from_millis(400);
 #[derive(Clone)]
 pub(super) struct Sources {
     began: Instant,
-    /// For each of its stages, with the partitions that had no holder even as that began. Since the stage was done,
-    /// either one came back or the workers had the segments in their caches.
-    stages: Vec<(Layout, HashSet<u32>)>,
+    stages: Vec<Layout>,
+    /// The holders that were silent as a stage began. If none of a segment's has come back, it was read from a cache.
+    silent: HashSet<String>,
 }
 
 impl Sources {
     pub fn new() -> Self {
-        Self { began: Instant::now(), stages: Vec::new() }
+        Self { began: Instant::now(), stages: Vec::new(), silent: HashSet::new() }
     }
 
     /// A stage begins.
     pub fn add(&mut self, layout: &Layout, peers: &Peers) {
-        let cut_off = layout.cut_off(|address| !peers.is_silent(address));
-        self.stages.push((layout.clone(), cut_off.into_iter().collect()));
+        let holders = layout.holdings().flatten().unique();
+        self.silent.extend(holders.filter(|address| peers.is_silent(address)).cloned());
+        self.stages.push(layout.clone());
     }
 
     /// It waits only until every segment has a holder that has answered, or one has none that is not silent.
@@ -42,7 +44,12 @@ impl Sources {
         if self.began.elapsed() < LATELY {
             return true;
         }
-        let holders = self.stages.iter().flat_map(|(layout, _)| layout.sources());
+        let is_absent = |address: &String| {
+            self.silent.contains(address) && !peers.has_answered_since(address, self.began)
+        };
+        let holdings = self.stages.iter().flat_map(Layout::holdings).unique();
+        let needed = holdings.filter(|holders| !holders.iter().all(is_absent)).collect_vec();
+        let holders = needed.iter().copied().flatten().map(String::as_str).unique();
         let (mut present, others): (HashSet<&str>, HashSet<_>) =
             holders.partition(|address| peers.was_there_within(address, LATELY));
         let answers = others.into_iter().map(async |address| {
@@ -53,16 +60,10 @@ impl Sources {
             }
         });
         let mut answers = answers.collect::<FuturesUnordered<_>>().ready_chunks(1024);
-        while self.lack_any(&present) {
+        while !needed.iter().all(|holders| holders.iter().any(|address| present.contains(&**address))) {
             let Some(answered) = answers.next().await else { return false };
             present.extend(answered.into_iter().flatten());
         }
         true
-    }
-
-    fn lack_any(&self, present: &HashSet<&str>) -> bool {
-        self.stages.iter().any(|(layout, excused)| {
-            layout.cut_off(|address| present.contains(address)).iter().any(|it| !excused.contains(it))
-        })
     }
 }

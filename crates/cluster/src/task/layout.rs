@@ -277,9 +277,9 @@ impl Layout {
         self.shares.values().flat_map(|share| &share.holders).map(|(address, _)| address).unique()
     }
 
-    /// Each holder of any segment, the lookups' too, once.
-    pub fn sources(&self) -> impl Iterator<Item = &str> {
-        self.lots().chain(&*self.lookups).flat_map(|lot| &lot.holders).map(String::as_str).unique()
+    /// For each lot, the lookups' too, its holders.
+    pub fn holdings(&self) -> impl Iterator<Item = &[String]> {
+        self.lots().chain(&*self.lookups).map(|lot| &lot.holders[..])
     }
 
     /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be

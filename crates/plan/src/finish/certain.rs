@@ -15,12 +15,16 @@ const ROUNDING: f64 = 1e-12;
 
 type Counted<'a> = &'a dyn Fn(usize) -> f64;
 type Given<'a> = &'a dyn Fn(usize) -> Option<f64>;
+/// The ends of each operand, and those that are sure enough for a divisor.
+type Operands<'a> = [&'a dyn Fn(usize) -> Ends; 2];
 
 /// `counted` gives the group's total of a measure over the rows that have been read.
-pub fn ends(node: &Node, counted: Counted, given: Given, operands: &dyn Fn(usize) -> Ends) -> Ends {
+pub fn ends(node: &Node, counted: Counted, given: Given, operands: Operands) -> Ends {
     let of = |node| ends(node, counted, given, operands);
+    // A divisor's statistical bound is clear of zero just when it is too high.
+    let least = |divisor| ends(divisor, counted, given, [operands[1]; 2]).0;
     match node {
-        Node::Operand(at) | Node::OperandOrZero(at) => operands(*at),
+        Node::Operand(at) | Node::OperandOrZero(at) => operands[0](*at),
         &Node::Extreme { given: at, limit, is_max } => match (given(at), is_max) {
             (None, _) => ANYTHING,
             (Some(seen), true) => (seen, limit.map_or(ANYTHING.1, |limit| limit.max(seen))),
@@ -41,8 +45,7 @@ pub fn ends(node: &Node, counted: Counted, given: Given, operands: &dyn Fn(usize
         Node::Aggregate(Aggregate::Variance { .. }) | Node::Curve(Curve::Abs | Curve::Exp, _) => {
             (0.0, f64::INFINITY)
         }
-        Node::Mean(parts) => quotient(parts, of),
-        Node::Binary(Operator::Divide, parts) => quotient(parts, of),
+        Node::Mean(parts) | Node::Binary(Operator::Divide, parts) => quotient(parts, of, least),
         Node::Binary(op, operands) => {
             let [(a, b), (c, d)] = operands.each_ref().map(of);
             loosened(match op {
@@ -56,7 +59,11 @@ pub fn ends(node: &Node, counted: Counted, given: Given, operands: &dyn Fn(usize
     }
 }
 
-fn quotient<'a>(parts: &'a [Node; 2], of: impl Fn(&'a Node) -> Ends) -> Ends {
+fn quotient<'a>(
+    parts: &'a [Node; 2],
+    of: impl Fn(&'a Node) -> Ends,
+    least: impl Fn(&'a Node) -> f64,
+) -> Ends {
     match parts {
         [Node::Aggregate(Aggregate::Sum { count, ends, .. }), Node::Aggregate(Aggregate::Count(rows))]
             if count == rows =>
@@ -65,8 +72,9 @@ fn quotient<'a>(parts: &'a [Node; 2], of: impl Fn(&'a Node) -> Ends) -> Ends {
         }
         // Every query counts all its rows first.
         [Node::Aggregate(Aggregate::Count(_)), Node::Aggregate(Aggregate::Count(0))] => (0.0, 1.0),
-        _ => match parts.each_ref().map(of) {
-            [(a, b), (c, d)] if c > 0.0 => {
+        [dividend, divisor] => match (of(dividend), least(divisor)) {
+            ((a, b), c) if c > 0.0 => {
+                let d = of(divisor).1;
                 loosened(hull([times(a, 1.0 / c), times(a, 1.0 / d), times(b, 1.0 / c), times(b, 1.0 / d)]))
             }
             _ => ANYTHING,

@@ -25,8 +25,8 @@ const ROUNDING: f64 = 1e-6;
 /// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
 /// an analyst stops just when it has.
 pub const SURE: f64 = 2.5;
-/// Those half-widths, and those of every other gate, are of at least this confidence.
-const SURE_CONFIDENCE: f64 = 0.95;
+/// Those half-widths, those of every other gate, and every slack are of at least this confidence.
+pub const SURE_CONFIDENCE: f64 = 0.95;
 
 /// Whether there is a value in the exact answer, or a NULL.
 #[derive(Clone, Copy, PartialEq)]
@@ -141,7 +141,7 @@ impl<'a> Evidence<'a> {
 
     fn site(&self, row: usize, confidence: f64) -> Site<'_> {
         let confidence = Confidence { of_means: confidence, of_totals: confidence };
-        Site { evidence: self, row, group: row, confidence }
+        Site { evidence: self, row, group: row, confidence }.for_gates()
     }
 }
 
@@ -192,6 +192,7 @@ impl Point {
 }
 
 /// One group, which is one row of the given values.
+#[derive(Clone, Copy)]
 struct Site<'a> {
     evidence: &'a Evidence<'a>,
     row: usize,
@@ -216,7 +217,7 @@ impl Site<'_> {
                 })
             }
             Node::Round { value, step, round } => self.cell(value).rounded(*step, *round),
-            _ => match self.point(node).filter(|point| point.value.is_finite()) {
+            _ => match self.for_gates().point(node).filter(|point| point.value.is_finite()) {
                 Some(point) => Cell::around(point.value, self.half_width(&point), self.ends(node)),
                 None => Cell::default(),
             },
@@ -230,7 +231,8 @@ impl Site<'_> {
     fn ends_from(&self, node: &Node, ends: fn(&Operand) -> Ends) -> Ends {
         let Evidence { counted, operands, .. } = self.evidence;
         let counted = |measure: usize| counted[measure].value(self.group);
-        certain::ends(node, &counted, &|at| self.given(at), &|at| ends(&operands[at]))
+        let (ends, sure_ends) = (|at: usize| ends(&operands[at]), |at: usize| operands[at].sure_ends);
+        certain::ends(node, &counted, &|at| self.given(at), [&ends, &sure_ends])
     }
 
     fn half_width(&self, point: &Point) -> Option<Width> {
@@ -254,7 +256,7 @@ impl Site<'_> {
 
     /// Whether its half-width is within this share of its size.
     fn is_within(&self, point: &Point, share: f64) -> bool {
-        self.for_gates().half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
+        self.half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
     }
 
     fn error(&self, point: &Point) -> f64 {
@@ -265,13 +267,13 @@ impl Site<'_> {
         self.for_sign(point).is_finite()
     }
 
-    /// For deciding whether there is an interval at all, and for the luck that this lets through. Neither is any less
-    /// because a low confidence was asked for.
-    fn for_gates(&self) -> Self {
+    /// Every [point](Self::point) is worked out here. Its slack and its gates decide whether there is an interval at all,
+    /// and the luck that this lets through is no less because a low confidence was asked for.
+    fn for_gates(self) -> Self {
         let Confidence { of_means, of_totals } = self.confidence;
         let confidence =
             Confidence { of_means: of_means.max(SURE_CONFIDENCE), of_totals: of_totals.max(SURE_CONFIDENCE) };
-        Site { confidence, ..*self }
+        Site { confidence, ..self }
     }
 
     /// How many times as wide an interval must be, that is stated only while this has a sure sign.
@@ -283,9 +285,7 @@ impl Site<'_> {
     fn widened(&self, point: Point, times: f64) -> Point {
         match times {
             ..=1.0 => point,
-            1.0..f64::INFINITY => {
-                Point { slack: point.slack + (times - 1.0) * self.for_gates().error(&point), ..point }
-            }
+            1.0..f64::INFINITY => Point { slack: point.slack + (times - 1.0) * self.error(&point), ..point },
             _ => point.trusted_if(false),
         }
     }
@@ -294,7 +294,7 @@ impl Site<'_> {
     /// Infinite unless the argument is known to this `share`. One that only just is may owe that to an estimate that
     /// strayed from zero, or to a variance that came out low. That doubt ends at half the share.
     fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
-        let (error, most) = (self.for_gates().error(argument), share * argument.value.abs());
+        let (error, most) = (self.error(argument), share * argument.value.abs());
         let narrowness = (2.0 * error / most - 1.0).max(0.0);
         if error <= most { 1.0 + FOR_NO_LEAD * narrowness } else { f64::INFINITY }
     }
@@ -302,7 +302,7 @@ impl Site<'_> {
     /// How far from an argument its curve must be followed: through its slack, and through the luck that it is allowed.
     fn stretch(&self, argument: &Point, times: f64) -> f64 {
         let is_doubted = 1.0 < times && times.is_finite();
-        argument.slack + if is_doubted { (times - 1.0) * self.for_gates().error(argument) } else { 0.0 }
+        argument.slack + if is_doubted { (times - 1.0) * self.error(argument) } else { 0.0 }
     }
 
     /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The
@@ -390,7 +390,7 @@ impl Site<'_> {
                     // It errs by no more than its argument does, but nobody knows which way.
                     Curve::Abs => Point { slack: self.error(&point), ..self.constant(x.abs()) },
                     Curve::Exp => {
-                        let trusted = self.for_gates().error(&point) <= NEARLY_STRAIGHT;
+                        let trusted = self.error(&point) <= NEARLY_STRAIGHT;
                         self.curved(point, x.exp(), f64::exp, 1.0).trusted_if(trusted)
                     }
                     Curve::Ln | Curve::Log10 => {
@@ -443,7 +443,15 @@ impl Site<'_> {
                     (holds(op, point.value), self.ends_from(node, |it| it.sure_ends));
                 let is_certain =
                     [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
-                (outcome == Some(true), if is_certain { 1.0 } else { self.for_sign(&point) })
+                // A statistical bound may be clear of zero by luck, just as an interval may.
+                let (least, most) = self.ends(node);
+                let is_soft = if low > 0.0 { least > low } else { most < high && high < 0.0 };
+                let times = match is_certain {
+                    true if is_soft => self.for_sign(&point).min(1.0 + FOR_NO_LEAD),
+                    true => 1.0,
+                    false => self.for_sign(&point),
+                };
+                (outcome == Some(true), times)
             }
         }
     }

@@ -79,6 +79,8 @@ pub(super) struct Met {
     pub groups: Vec<u32>,
     /// Whether there is one for every value.
     pub are_all: bool,
+    /// Whether no value can have more than one.
+    pub is_one_for_each: bool,
 }
 
 impl Interest {
@@ -90,7 +92,8 @@ impl Interest {
     pub(super) fn among(&self, view: &View, groups: &[u32]) -> Result<Met> {
         let (column, values) = self.bind(view.finish)?;
         let keys = widen(&view.evaluate(column, groups)?, values.data_type())?;
-        let mut met = Met { groups: Vec::new(), are_all: true };
+        let is_one_for_each = view.finish.keys == 1 && column.as_column().is_some();
+        let mut met = Met { groups: Vec::new(), are_all: true, is_one_for_each };
         for at in 0..values.len() {
             (view.stop)()?;
             let equal = eq(&keys, &Datum::new(values.slice(at, 1)))?;

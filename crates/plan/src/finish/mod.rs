@@ -243,9 +243,10 @@ impl Finish {
         let wanted = largest.count();
         let (mut shown, mut largest) = self.choose(&view, estimator, &returned, max_rows, wanted)?;
         let sizes = largest.iter().map(|&group| estimator.total(group as usize, 0));
-        // An analyst who names her groups wants none for their size.
-        let sizes = if met.is_none() { (wanted, sizes.take(wanted)) } else { (0, sizes.take(0)) };
-        let has_all = is_known && !self.may_lack_an_empty_group(&view, &returned, sizes)?;
+        // An analyst who names her groups wants none for their size, but all that have those values.
+        let by_size = met.as_ref().map_or(wanted, |met| if met.is_one_for_each { 0 } else { usize::MAX });
+        let has_all =
+            is_known && !self.may_lack_an_empty_group(&view, &returned, (by_size, sizes.take(by_size)))?;
         let unnamed = shown.len();
         let rivals = match met {
             None => rivals(&view, estimator, &largest, confidence)?,

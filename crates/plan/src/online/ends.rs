@@ -11,7 +11,6 @@ use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::LongestText;
 use ballpark_estimate::Ends;
 use ballpark_storage::Span;
-use datafusion::common::Column;
 use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
@@ -347,14 +346,18 @@ impl Reckoner<'_> {
         let (low, high) = self.ends(divisor);
         let nearest = self.least_size(divisor, (low, high));
         let most = nearest.max(low).max(-high).abs().recip();
-        let is_float = |column: &&Column| self.scope.type_of(&(*column).clone().into()).is_floating();
         match (low, high) {
             _ if low > 0.0 => (high.recip().min(most), most),
-            // A float's zero may be the negative one.
-            _ if most.is_infinite() && divisor.column_refs().iter().any(is_float) => UNBOUNDED,
+            _ if most.is_infinite() && self.has_signed_zeros(divisor) => UNBOUNDED,
             _ if low >= 0.0 => (0.0, most),
             _ => (-most, most),
         }
+    }
+
+    /// A float's zero may be the negative one, unless it was cast from a number that has only one.
+    fn has_signed_zeros(self, value: &Expr) -> bool {
+        self.scope.type_of(value).is_floating()
+            && !matches!(value, Expr::Cast(cast) if !self.has_signed_zeros(&cast.expr))
     }
 
     /// Of a value with these `ends`.

@@ -95,8 +95,22 @@ impl Block {
         self.predicates.extend(block.predicates.into_iter().chain(on));
     }
 
-    pub fn largest_rows(&self, scope: &Scope) -> f64 {
+    fn largest_rows(&self, scope: &Scope) -> f64 {
         self.tables.iter().map(|&input| scope.facts(input).table_rows()).fold(0.0, f64::max)
+    }
+
+    /// The most joined rows that there can be in which the `absent` inputs have no partner.
+    pub fn most_rows_without(&self, absent: Inputs, scope: &Scope) -> f64 {
+        let is_null = |side: &Expr| is_strict(side) && scope.inputs_of(side) & absent != 0;
+        let may_multiply = |Attached { kind, block, on, .. }: &&Attached| {
+            matches!(kind, JoinKind::Left | JoinKind::Inner)
+                && block.inputs() & absent == 0
+                && !on.iter().filter_map(equality).any(|(a, b)| is_null(a) || is_null(b))
+        };
+        let partners =
+            self.attached.iter().filter(may_multiply).map(|it| it.block.most_rows_without(0, scope));
+        let own = self.tables.iter().map(|&input| scope.facts(input).table_rows());
+        own.chain(partners.map(|rows| rows.max(1.0))).product()
     }
 }
 
@@ -112,8 +126,8 @@ impl Query {
 
     /// In `days LEFT JOIN sales`, the days would be sampled and all the sales read before any estimate. But if
     /// only sales are aggregated, a day with none adds nothing. So the inner join has the same estimates, and its
-    /// sales can be sampled. It lacks only the empty groups. Returns whether a join was made inner.
-    pub fn leave_out_unmatched(&mut self, scope: &Scope) -> bool {
+    /// sales can be sampled. It lacks only the empty groups. Returns the right side of the join that was made inner.
+    pub fn leave_out_unmatched(&mut self, scope: &Scope) -> Option<Inputs> {
         const WORTH_SAMPLING: f64 = 300e3;
         let is_shard_key =
             |key: &Expr| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key)));
@@ -132,10 +146,11 @@ impl Query {
                 && block.largest_rows(scope) > WORTH_SAMPLING.max(4.0 * self.block.largest_rows(scope))
                 && self.aggregates.iter().all(is_null_if_unmatched)
         };
-        let Some(at) = self.block.attached.iter().position(should) else { return false };
+        let at = self.block.attached.iter().position(should)?;
+        let partners = self.block.attached[at].block.inputs();
         self.block.make_inner(at);
         self.block.tighten(scope);
-        true
+        Some(partners)
     }
 }
 

@@ -124,8 +124,8 @@ fn plan_knowing(
         snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / scope.readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let as_written = query.clone();
-    let leaves_out =
-        query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
+    let required = query.leave_out_unmatched(&scope);
+    let leaves_out = required.map(|_| "rows with no partner were left out of the sample");
     let loses_digits = query.has_regression.then_some("sums of products of floats lose digits");
     let alternatives = projection::alternatives(&query.block, &query.read_from_rows(), &scope, snapshot);
     let plan_with = |substitutions: &[Substitution]| {
@@ -139,7 +139,7 @@ fn plan_knowing(
         }
     }
     let (mut plan, _) = best?;
-    if leaves_out.is_some() {
+    if let Some(partners) = required {
         // In the inner join, the partners' ranges and the ON narrow those of the rows that need none. So they did in a pilot.
         let Query { mut block, groups, .. } = as_written;
         scope.measured.clear();
@@ -149,7 +149,8 @@ fn plan_knowing(
         let keyed = scope.facts_of(groups.iter().fold(0, |inputs, key| inputs | scope.inputs_of(key)));
         let by_rows = keyed.map(|facts| facts.table_rows().max(1.0) + f64::from(facts.optional));
         let most_groups = by_values.product::<f64>().min(by_rows.product());
-        plan.finish.unmatched = Some(Unmatched { most_groups, most_rows: block.largest_rows(&scope) });
+        plan.finish.unmatched =
+            Some(Unmatched { most_groups, most_rows: block.most_rows_without(partners, &scope) });
     }
     plan.pilot.remember(|| Origin {
         logical: logical.clone(),

@@ -13,7 +13,7 @@ use super::Context;
 use super::column::{Doubt, Estimated, Kind, floats};
 use super::relation::{Pick, Relation, first};
 use crate::finish::delta::{Cell, Presence};
-use crate::finish::worse;
+use crate::finish::{Unmatched, worse};
 use crate::online::{Planned, obstacle};
 use crate::{Answer, Asked, Bounds, widen};
 
@@ -99,8 +99,11 @@ impl Context {
         // However certain the rows are that have been met, the others may be as large.
         let has_all_rows = relation.is_complete() && !relation.is_picked;
         let sizes = || largest.iter().map(|&row| relation.sizes[row as usize]);
-        let lacks_an_empty_group = !(relation.is_complete() || relation.is_full)
-            && relation.context.unmatched().any(|it| it.may_be_among(asked.largest.count(), sizes()));
+        // However small it is, one may change which rows are picked: by their ranks, an OFFSET, or a comparison with the least.
+        let may_matter =
+            |it: Unmatched| relation.is_picked || it.may_be_among(asked.largest.count(), sizes());
+        let lacks_an_empty_group =
+            !(relation.is_complete() || relation.is_full) && relation.context.unmatched().any(may_matter);
         let are_largest = !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);

@@ -18,7 +18,7 @@ use ballpark_estimate::{Deviation, Ends, Pool, most_unseen};
 use super::column::{Column, Doubt, Estimated, Kind, Quantity, Total, floats};
 use super::relation::{Relation, Unseen, combinations};
 use crate::finish::certain::ANYTHING;
-use crate::finish::delta::Presence;
+use crate::finish::delta::{Presence, SURE_CONFIDENCE};
 use crate::online::Planned;
 
 pub const PICKED: Doubt = "it is taken over rows that estimates have picked";
@@ -84,7 +84,7 @@ impl Missing {
                 let weights = seen.iter().map(|&row| weights[row as usize]);
                 // The geometric mean of the least and the most that a row may stand for, as Charikar and others do.
                 let likely = weights.clone().map(|weight| (1.0 + weight).sqrt() - 1.0).sum::<f64>();
-                (likely, most_unseen(weights.sum(), *bound, input.context.confidence))
+                (likely, most_unseen(weights.sum(), *bound, input.context.confidence.max(SURE_CONFIDENCE)))
             }
         };
         Self { likely: likely.min(room), most: most.min(room), is_soft: 0.0 < most && most < room }
@@ -195,7 +195,7 @@ pub fn intervals(
 
 /// The greatest value times `sign`. Any of the rows may be it, so all their intervals must hold at once.
 fn extreme(of: &Estimated, frame: &Frame, sign: f64, unseen: f64, asked: f64) -> Option<Quantity> {
-    let confidence = 1.0 - (1.0 - asked) / frame.rows.len().max(1) as f64;
+    let confidence = 1.0 - (1.0 - asked.max(SURE_CONFIDENCE)) / frame.rows.len().max(1) as f64;
     let all = intervals(of, frame.rows.clone(), sign, confidence, asked)?;
     let (low, high) = all.into_iter().reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
     let high = if frame.missing.most > 0.0 { high.max(unseen) } else { high };

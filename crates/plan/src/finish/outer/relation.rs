@@ -34,7 +34,7 @@ pub struct Relation {
     pub keys: Option<Vec<Key>>,
     /// Whether estimates have decided which rows it has.
     pub is_picked: bool,
-    /// Whether a LIMIT leaves no room for more.
+    /// Whether a LIMIT leaves no room for more, with rows that nothing else had picked.
     pub is_full: bool,
     /// Each with the row that every one of ours was when it was picked.
     pub picks: Vec<(Pick, UInt32Array)>,
@@ -307,7 +307,9 @@ impl Relation {
         let may_lack_empty = self.context.unmatched().next().is_some() && !self.is_complete();
         if let Some((key, by)) = keys.iter().zip(by).next().filter(|_| fetch.is_some() && may_lack_empty) {
             // The total of an empty group is zero or NULL. Anything else may be whatever its expression makes of those.
-            let is_by_total = !by.nulls_first && key.estimated().is_some_and(|key| key.total.is_some());
+            // So may a total from the other side of a join.
+            let total = key.estimated().and_then(|key| key.total.as_ref());
+            let is_by_total = !by.nulls_first && total.is_some_and(|total| total.can_be_summed);
             for (may_be_outranked, value) in self.may_be_outranked.iter_mut().zip(&floats(&key.values)) {
                 let is_ahead = value.is_some_and(|value| if by.asc { value < 0.0 } else { value > 0.0 });
                 *may_be_outranked |= !(is_by_total && is_ahead);
@@ -337,8 +339,9 @@ impl Relation {
         }
         let mut relation = self.ordered()?;
         let end = fetch.map_or(usize::MAX, |fetch| skip.saturating_add(fetch)).min(relation.rows());
+        relation.is_full |=
+            !relation.is_picked && fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
         relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
-        relation.is_full = fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
         relation.note_shown(skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
     }
