@@ -4,7 +4,7 @@
 
 **Cause.** DataFusion keeps every pattern that it has compiled until the end of the batch.
 
-**Fix.** The rows are sorted by pattern, and the function is called for four patterns at a time.
+**Fix.** The rows are sorted by pattern, and the function is called for four patterns at a time. Those of a LIKE are sorted too, since it compiles one anew whenever it changes.
 
 **Test.** `test_H12`, and the answers in `tests/defects/test_runaways.py`.
 

@@ -31,6 +31,8 @@ use super::text::Lengthening;
 const STEP_PAIRS: usize = 1 << 24;
 /// A function keeps every pattern that it has compiled until it returns, and one may take 10 MB.
 const STEP_PATTERNS: usize = 4;
+/// LIKE keeps only its last.
+const STEP_LIKES: usize = 256;
 /// With no more states than this, a pattern takes about as long as its texts are.
 const FEW_STATES: usize = 64;
 /// The search for each match may read the rest of its text, so the matches of a longer text are found one at a time.
@@ -86,6 +88,10 @@ impl Stepwise {
         (name.starts_with("regexp_")
             || ["levenshtein", "translate", "btrim", "ltrim", "rtrim"].contains(&name))
             && function.inner().downcast_ref::<Self>().is_none()
+    }
+
+    fn is_like(&self) -> bool {
+        self.0.inner().downcast_ref::<Like>().is_some()
     }
 
     fn of(function: Arc<ScalarUDF>) -> ScalarUDF {
@@ -151,11 +157,11 @@ impl Stepwise {
         let runs = sorted.iter().map(|&(pattern, _)| pattern).dedup_with_count();
         let sizes = runs.flat_map(|(rows, pattern)| std::iter::repeat_n(pattern.map_or(0, states), rows));
         let costs = lengths(&call, 0)?.into_iter().zip(sizes).map(|row| self.cost(row));
-        let mut compiled = 0;
+        let (mut compiled, most) = (0, if self.is_like() { STEP_LIKES } else { STEP_PATTERNS });
         let results = self.invoke_in_steps(&call, costs, |row| {
             let is_last = sorted.get(row + 1).is_none_or(|next| next.0 != sorted[row].0);
             compiled += usize::from(is_last);
-            is_last && compiled % STEP_PATTERNS == 0
+            is_last && compiled % most == 0
         })?;
         let mut places = vec![0; sorted.len()];
         sorted.iter().zip(0u32..).for_each(|(&(_, row), place)| places[row as usize] = place);
@@ -193,7 +199,8 @@ impl ScalarUDFImpl for Stepwise {
         carry_on()?;
         let has_rows =
             call.number_rows > 0 && call.args.iter().any(|it| matches!(it, ColumnarValue::Array(_)));
-        let others = match (call.args.get(1).filter(|_| has_rows), self.name().starts_with("regexp_")) {
+        let takes_pattern = self.name().starts_with("regexp_") || self.is_like();
+        let others = match (call.args.get(1).filter(|_| has_rows), takes_pattern) {
             (None, _) => return self.0.invoke_with_args(call),
             (Some(ColumnarValue::Array(patterns)), true) => {
                 return Ok(self.invoke_by_pattern(&call, patterns)?.into());
