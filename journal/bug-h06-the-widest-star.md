@@ -5,7 +5,7 @@
 **Cause.** A profile shows DataFusion spelling out the name of each column of a select list again for each later one, in a search for UNNEST. That loop calls
 nothing of ours, so it cannot be interrupted.
 
-**Fix.** A `*` over several tables is held to the 2,500 columns of any other list, which take a sixteenth as long (`sql/stars.rs`). Our own count of a plan's size
+**Fix.** A `*` over several tables is held to 1,664 columns, as in PostgreSQL (`sql/stars.rs`). Our own count of a plan's size
 can be interrupted at each column. One case is left: a single table that was loaded with 10,000 columns. Refusing its `*` would keep its owner from reading it,
 and only a change to DataFusion would shorten the loop.
 
@@ -13,7 +13,8 @@ and only a change to DataFusion would shorten the loop.
 `too_large` of those, and for a timeout or an answer of the widest that is let in. Both must leave the cores as idle, as soon, as before. The case that is left is
 `test_a_select_of_the_widest_table_stops_being_planned_at_its_timeout`, which is expected to fail.
 
-**Cost.** A `*` of between 2,500 and 10,000 columns from several tables is refused.
+**Cost.** A `*` of between 1,664 and 10,000 columns from several tables is refused.
 
 **Who tried to break it.** A third engineer, who did not write it, sent eleven more wide queries, with repeated stars, EXCLUDE, subqueries and joins in
-parentheses. Each was refused within 0.3 s. The tables of a semi join count toward the limit, though `*` does not stand for them.
+parentheses. Each was refused within 0.3 s. The tables of a semi join count toward the limit, though `*` does not stand for them. The limit was at first 2,500.
+Those took 1.3 s of CPU, which outlasted the test's allowance on a crowded machine, so it was lowered, and the test's widest case with it.

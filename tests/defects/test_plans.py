@@ -349,3 +349,7 @@ def test_a_key_may_be_computed_from_a_correlated_value(up):
     key = "COALESCE((SELECT MAX(id) FROM orders m WHERE m.kind = o.kind), -1)"
     cluster.check(f"SELECT id FROM orders o ORDER BY {key}, id LIMIT 9", ordered=True)
     on_both_paths(cluster, f"SELECT id, SUM(id) OVER (ORDER BY {key}, id) FROM orders o")
+
+
+def test_sums_of_floats_may_be_sought_under_an_or(up):
+    on_both_paths(with_orders(up), "SELECT id FROM orders WHERE id < 2 OR id * 10 NOT IN (SELECT SUM(weight) AS w FROM orders GROUP BY id % 40)")

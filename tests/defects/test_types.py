@@ -264,11 +264,11 @@ def stops_at_its_timeout(cluster, sql, *codes):
 
 @pytest.mark.apart
 @pytest.mark.parametrize(
-    "tables, codes", [(20, ["too_large"]), (5, ["timeout", "exact"])], ids=["beyond the limit", "at the limit"]
+    "tables, width, codes", [(20, 500, ["too_large"]), (4, 416, ["timeout", "exact"])], ids=["beyond the limit", "at the limit"]
 )
-def test_the_widest_select_stops_being_planned_at_its_timeout(up, tables, codes):
+def test_the_widest_select_stops_being_planned_at_its_timeout(up, tables, width, codes):
     cluster = up("--workers 1 --copies 1")
-    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(width)))
     stops_at_its_timeout(cluster, "SELECT * FROM " + ", ".join(f"wide w{at}" for at in range(tables)), *codes)
 
 
@@ -286,7 +286,7 @@ def test_a_star_counts_the_columns_of_just_the_tables_that_it_names(up):
     cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
     tables = " CROSS JOIN ".join(f"wide w{at}" for at in range(6))
     cluster.check(f"SELECT w1.*, w2.* FROM {tables}")
-    for columns in ["*", ", ".join(f"w{at}.*" for at in range(6))]:
+    for columns in ["*", ", ".join(f"w{at}.*" for at in range(4))]:
         assert code_of(cluster, f"SELECT {columns} FROM ({tables})") == "too_large"
 
 

@@ -1,4 +1,4 @@
-//! A `*` over several tables is held to the limit of any list of columns.
+//! A `*` over several tables may stand for only so many columns.
 //!
 //! DataFusion spells out the name of each column of a select list again for each later one, and cannot be interrupted in that.
 //! How many a `*` stands for is known only as it plans the FROM, so the items that are starred are noted beforehand.
@@ -15,8 +15,10 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Span;
 use itertools::Itertools;
 
-use super::limits::MOST_ITEMS;
 use super::using::name_of;
+
+/// As in PostgreSQL. They take about half a second.
+const MOST_COLUMNS: usize = 1_664;
 
 #[derive(Debug, Default)]
 pub struct Stars {
@@ -40,9 +42,9 @@ impl Stars {
 
     pub fn add(&mut self, select: usize, columns: usize) -> Result<()> {
         self.columns[select] += columns;
-        if self.columns[select] > MOST_ITEMS {
+        if self.columns[select] > MOST_COLUMNS {
             let message = format!(
-                "a * over several tables may stand for {MOST_ITEMS} columns; name those that you need"
+                "a * over several tables may stand for {MOST_COLUMNS} columns; name those that you need"
             );
             return Err(Error::user("too_large", message).into());
         }

@@ -69,13 +69,12 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
 }
 
 /// An IN whose rows are marked, and not filtered. DataFusion would select a column of the subquery twice if anything with its
-/// name is written with no table.
+/// name is written with no table, as the column itself is once the subquery is marked to be run once.
 fn marked(sought: Box<Expr>, mut rows: Subquery) -> Result<Expr> {
     if let [column] = &rows.subquery.schema().columns()[..]
         && let Some(head) = rows.subquery.head_output_expr()?
-        && [&head, &sought]
-            .iter()
-            .flat_map(|it| it.column_refs())
+        && ([&head, &sought].iter().flat_map(|it| it.column_refs()))
+            .chain([column])
             .any(|it| it.relation.is_none() && it.name == column.name)
     {
         let named = LogicalPlanBuilder::from(rows.subquery)

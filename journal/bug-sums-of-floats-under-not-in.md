@@ -1,0 +1,15 @@
+# NOT IN of sums of floats failed under an OR
+
+**How it showed.** `a OR x NOT IN (SELECT SUM(weight) AS w ..)` was refused with "Projections require unique expression names".
+
+**Found by.** Random queries of mixed numbers.
+
+**Cause.** Such a subquery is copied, and so is run once. Its column is then of no table, and DataFusion selects such a column twice.
+
+**Fix.** A column of no table is always given another name there (`sql/unknowns.rs`).
+
+**Test.** `test_sums_of_floats_may_be_sought_under_an_or` in `tests/defects/test_plans.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
