@@ -138,7 +138,18 @@ impl Pattern {
         Some(pattern)
     }
 
-    fn replace(&self, text: &str, template: &str, most: usize) -> Result<String> {
+    fn replace(&self, text: &str, by: &str, most: usize) -> Result<String> {
+        thread_local! {
+            static GROUP: meta::Regex = meta::Regex::new(r"\\{1,2}\d+").expect("it is well formed");
+        }
+        // As in DataFusion, `\1` stands for `${1}`. The corrections that an earlier release has recorded are spelled so.
+        let (mut template, mut done) = (String::new(), 0);
+        for group in GROUP.with(|it| it.find_iter(by).collect_vec()) {
+            template += &format!("{}${{{}}}", &by[done..group.start()], by[group.range()].trim_matches('\\'));
+            done = group.end();
+        }
+        template += &by[done..];
+
         let (mut replaced, mut done) = (String::new(), 0);
         for slots in self.matches(text).take(most) {
             let slots = slots?;
@@ -150,7 +161,7 @@ impl Pattern {
                 *to += wanted.map_or("", |(start, end)| &text[start..end]);
             };
             let number = |name: &str| self.regex.group_info().to_index(Default::default(), name);
-            interpolate::string(template, append, number, &mut replaced);
+            interpolate::string(&template, append, number, &mut replaced);
             within_limit(replaced.len())?;
         }
         within_limit(replaced.len() + text.len() - done)?;
