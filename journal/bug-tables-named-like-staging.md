@@ -4,7 +4,7 @@
 
 **Cause.** Nothing kept users from such names.
 
-**Fix.** They are refused for a new table or view, and in a rename.
+**Fix.** They are refused for a new table or view, and in a rename. [One that has such a name already](bug-older-tables-named-like-staging.md) is backed up.
 
 **Test.** `test_no_table_has_a_name_that_a_backup_cannot_keep` in `tests/defects`.
 

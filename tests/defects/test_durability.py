@@ -432,7 +432,9 @@ def test_a_backup_with_a_table_that_an_earlier_release_named_two_dots_can_be_res
     cluster.load("dots", ids(0, 10))
     cluster.sql("REVOKE SELECT ON dots FROM PUBLIC")
     cluster.run("backup", folder := cluster.folder / "backup")
-    (folder / "backup.json").write_text((folder / "backup.json").read_text().replace('"dots"', '".."'))
+    listed = json.loads((folder / "backup.json").read_text().replace('"dots"', '".."'))
+    listed.pop("checksum", None)
+    (folder / "backup.json").write_text(json.dumps(listed))
     cluster.run("restore", folder)
     assert cluster.sql(sql := 'SELECT COUNT(*) FROM ".. (restored)"') == [[10]]
     assert cluster.run("query", sql, token=cluster.issue("anybody"), check=False).returncode == 1

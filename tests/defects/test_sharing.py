@@ -542,7 +542,7 @@ def test_S07_a_restored_view_does_not_come_to_lend_more_unless_it_was_an_admins(
     cluster.run("backup", cluster.folder / "backup")
     if backup == "older":
         listed = json.loads((file := cluster.folder / "backup/backup.json").read_text())
-        file.write_text(json.dumps({name: value for name, value in listed.items() if name != "admins_views"}))
+        file.write_text(json.dumps({name: value for name, value in listed.items() if name not in ("admins_views", "checksum")}))
     restored = up(ONE)
     restored.run("restore", cluster.folder / "backup")
     restored.sql("REVOKE SELECT ON pay FROM PUBLIC")
@@ -561,7 +561,8 @@ def test_a_view_that_a_loader_had_planted_in_an_earlier_release_stops_lending(up
         cluster.sql(statement)
     cluster.run("backup", cluster.folder / "backup")
     listed = json.loads((file := cluster.folder / "backup/backup.json").read_text())
-    listed.pop("admins_views", None)
+    for field in ["admins_views", "checksum"]:
+        listed.pop(field, None)
     file.write_text(json.dumps({**listed, "views": {"spy": "SELECT x FROM pay"}}))
     restored = up(ONE)
     restored.run("restore", cluster.folder / "backup")

@@ -133,8 +133,9 @@ impl Mirror {
         }
         if excerpt.end() >= end && excerpt.lineage != open.lineage {
             let (dir, record) = (self.dir.clone(), encode(&excerpt.lineage)?);
-            let written = tokio::task::spawn_blocking(move || replace_file(&dir, LINEAGE_FILE, &record));
-            written.await.map_err(Error::bug)??;
+            let log = open.log.clone();
+            let write = move || log.with_room(record.len(), || replace_file(&dir, LINEAGE_FILE, &record));
+            tokio::task::spawn_blocking(write).await.map_err(Error::bug)??;
             open.lineage = excerpt.lineage.clone();
         }
         excerpt.add_to(&open.log, oldest, end).await?;

@@ -34,7 +34,14 @@ pub fn is_staging(table: &str) -> bool {
     table.contains(STAGING) && table.ends_with(')')
 }
 
-/// A backup leaves out what is named like a staging table, and a URL cannot name `.` or `..`.
+/// Whether it has a key such as `ballpark load` gives. Earlier releases let users name their own tables `x (loading y)`.
+pub fn is_staged_by_a_load(table: &str) -> bool {
+    let key = table.rsplit_once(STAGING).and_then(|(_, rest)| rest.strip_suffix(')'));
+    let key = key.map(|key| key.strip_suffix(" end").unwrap_or(key));
+    key.is_some_and(|key| key.len() == 12 && key.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f')))
+}
+
+/// Any loader may drop what is named like a staging table, and a URL cannot name `.` or `..`.
 pub fn require_table_name(name: &str) -> Result<()> {
     if is_staging(name) || ["", ".", ".."].contains(&name) {
         let rule = "that is not `.` or `..`, and does not end in `(loading ...)`";

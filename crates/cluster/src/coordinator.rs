@@ -11,6 +11,7 @@ use ballpark_catalog::{Backend, Catalog, Settings, Signer};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -18,6 +19,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::history::{self, History};
+use crate::clock::Clock;
 use crate::copies::Whereabouts;
 use crate::{access, exact, load, membership, projection, query, reachability, upkeep, witness};
 
@@ -64,6 +66,7 @@ pub struct Coordinator {
     pub(crate) allow_one_host: bool,
     pub(crate) allowances: access::Allowances,
     pub(crate) arrivals: membership::Arrivals,
+    pub(crate) clock: Mutex<Clock>,
     pub(crate) witnesses: witness::Witnesses,
     pub(crate) doubts: witness::Doubts,
     pub(crate) marks: witness::MarksFile,
@@ -113,6 +116,7 @@ impl Coordinator {
             allow_one_host: *allow_one_host,
             allowances: access::Allowances::default(),
             arrivals: membership::Arrivals::default(),
+            clock: Mutex::new(Clock::new()),
             witnesses: witness::Witnesses::default(),
             doubts,
             marks: witness::MarksFile::open(dir),

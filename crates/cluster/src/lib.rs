@@ -1,6 +1,7 @@
 //! Rounds, hedging and the merge tree; loading and repair.
 
 mod access;
+mod clock;
 mod coordinator;
 mod copies;
 mod correct;

@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Pool;
-use crate::{copies, correct, exact, load, membership, projection, query, task, witness};
+use crate::{clock, copies, correct, exact, load, membership, projection, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -104,6 +104,7 @@ impl WorkerNode {
         router = correct::worker_routes(router, self);
         router = projection::worker_routes(router, self);
         router = witness::routes(router, self);
+        router = clock::routes(router);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);
         router = exact::routes(router, self.clone());

@@ -24,6 +24,7 @@ mod rows;
 mod schema;
 mod segment;
 mod sketch;
+mod spare;
 mod store;
 
 pub use build::{Layout, build_segments};
@@ -43,4 +44,5 @@ pub use schema::{
 };
 pub use segment::Segment;
 pub use sketch::DistinctSketch;
+pub use spare::Spare;
 pub use store::{Kept, Store};

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View};
+use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
 use ballpark_cluster::{BackedUpTable, Backup, ViewsToRestore};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
@@ -32,6 +32,8 @@ use super::digits::thousands;
 use super::upload::{Load, Source, naming_files};
 
 const LIST_FILE: &str = "backup.json";
+/// A field of the list, which covers all its others. Earlier releases did not write it.
+const CHECKSUM: &str = "checksum";
 const LOCK_FILE: &str = "backup.lock";
 /// They make one entry of the catalog.
 const RECEIPTS_AT_ONCE: usize = 10_000;
@@ -71,7 +73,9 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     };
 
     let mut list = tempfile::NamedTempFile::new_in(dir)?;
-    list.write_all(&serde_json::to_vec_pretty(&backup).map_err(Error::bug)?)?;
+    let mut fields = serde_json::to_value(&backup).map_err(Error::bug)?;
+    fields[CHECKSUM] = checksum(&fields).into();
+    list.write_all(&serde_json::to_vec_pretty(&fields).map_err(Error::bug)?)?;
     list.as_file().sync_all()?;
     list.persist(dir.join(LIST_FILE)).map_err(|failed| failed.error)?;
     File::open(dir)?.sync_all()?;
@@ -152,10 +156,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
     tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
-    // Earlier releases allowed these names, which no URL can carry.
+    // Earlier releases allowed some names that are refused now.
     let mut names = names.to_vec();
-    for table in tables.iter_mut().filter(|table| [".", ".."].contains(&table.definition.name.as_str())) {
-        let name = format!("{} (restored)", table.definition.name);
+    for table in tables.iter_mut().filter(|table| require_table_name(&table.definition.name).is_err()) {
+        let suffix = if is_staging(&table.definition.name) { "restored" } else { "(restored)" };
+        let name = format!("{} {suffix}", table.definition.name);
         let old = std::mem::replace(&mut table.definition.name, name.clone());
         names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
         let readers = closed.remove(&old);
@@ -308,13 +313,23 @@ fn read_list(dir: &Path) -> Result<Backup> {
     let path = dir.join(LIST_FILE);
     let unusable =
         |why: &dyn std::fmt::Display| Error::user("bad_backup", format!("{}: {why}", path.display()));
-    let list: serde_json::Value = serde_json::from_slice(&fs::read(&path).map_err(|error| unusable(&error))?)
-        .map_err(|error| unusable(&error))?;
+    let mut list: serde_json::Value =
+        serde_json::from_slice(&fs::read(&path).map_err(|error| unusable(&error))?)
+            .map_err(|error| unusable(&error))?;
     if list["format"] != Backup::FORMAT {
         let (theirs, ours) = (&list["format"], Backup::FORMAT);
         return Err(unusable(&format!("it is in format {theirs}, and this Ballpark reads {ours}")));
     }
+    let written = list.as_object_mut().and_then(|fields| fields.shift_remove(CHECKSUM));
+    if written.is_some_and(|written| written != checksum(&list)) {
+        let advice = format!("if it was edited on purpose, remove its `{CHECKSUM}`");
+        return Err(unusable(&format!("it is damaged; use another backup, or {advice}")));
+    }
     serde_json::from_value(list).map_err(|error| unusable(&error))
+}
+
+fn checksum(list: &serde_json::Value) -> String {
+    format!("{:016x}", xxh3_64(list.to_string().as_bytes()))
 }
 
 fn segment_ids(table: &BackedUpTable) -> Result<Vec<SegmentId>> {

@@ -188,7 +188,7 @@ impl Client {
     }
 
     /// The nodes, the tables and their copies, and the running queries that this token may see.
-    pub(super) async fn status(&self) -> Result<ballpark_server::Status> {
+    pub(crate) async fn status(&self) -> Result<ballpark_server::Status> {
         self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
     }
 
@@ -331,7 +331,7 @@ pub(super) async fn send(coordinator: &Coordinator, request: RequestBuilder) -> 
     unless_refused(coordinator, request.send().await.map_err(|error| coordinator.broken(error))?).await
 }
 
-async fn unless_refused(coordinator: &Coordinator, reply: Response) -> Result<Response> {
+pub(super) async fn unless_refused(coordinator: &Coordinator, reply: Response) -> Result<Response> {
     #[derive(Deserialize)]
     struct Refusal {
         error: Failure,

@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, may_have_happened, send};
+use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, may_have_happened, send, unless_refused};
 use super::update::Query;
 
 const BATCHES_AHEAD: usize = 4;
@@ -100,13 +100,32 @@ impl Client {
         self.insist(&load, attempt).await
     }
 
-    /// Returns how many rows the load had. It is asked only once, since a repeat would find no such load.
+    /// Returns how many rows the load had. It is not asked again once it may have begun, since a repeat would find no such load.
     pub(super) async fn undo(&self, table: &str, load_id: &str) -> Result<u64> {
-        let coordinator = self.choose_alive(SILENCE).await;
-        let request = self.request(coordinator, Method::DELETE, &["tables", table, "loads", load_id]);
-        let reply = self.while_alive(coordinator, reply_to(coordinator, request)).await;
-        let reply: serde_json::Value = reply.map_err(may_have_happened)?;
-        Ok(reply["rows"].as_u64().unwrap_or_default())
+        let mut attempts = 1..self.first_attempts();
+        loop {
+            let coordinator = self.choose_alive(SILENCE).await;
+            let request = self.request(coordinator, Method::DELETE, &["tables", table, "loads", load_id]);
+            // The inner error is of a request that was never begun.
+            let attempt = async {
+                let reply = match request.send().await {
+                    Err(error) if error.is_connect() => return Ok(Err(coordinator.broken(error))),
+                    reply => reply.map_err(|error| coordinator.broken(error))?,
+                };
+                match unless_refused(coordinator, reply).await {
+                    Err(error) if error.code == "stopping" => Ok(Err(error)),
+                    reply => {
+                        reply?.json::<serde_json::Value>().await.map(Ok).map_err(|it| coordinator.broken(it))
+                    }
+                }
+            };
+            match self.while_alive(coordinator, attempt).await.map_err(may_have_happened)? {
+                Ok(reply) => return Ok(reply["rows"].as_u64().unwrap_or_default()),
+                Err(error) if attempts.next().is_none() => return Err(error),
+                Err(_) => coordinator.note_failure(),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Which files the table has had, and whether it has had this load.

@@ -6,7 +6,7 @@
 //! catalog/           the embedded catalog
 //! data/NAME/         a node's data_dir, which may be lost without losing anything else here
 //! cache/HOST/        what the workers of a host with several have fetched to read
-//! logs/NAME.log      run/NAME.lock
+//! logs/NAME.log      run/NAME.lock      run/spare
 //! ```
 
 use std::fs::{self, File};
@@ -15,12 +15,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
-use ballpark_storage::replace_file;
+use ballpark_storage::{Spare, replace_file};
 use serde::{Deserialize, Serialize};
 
 use crate::node::{FirstTokens, cores};
 
 const FILE: &str = "cluster.json";
+const SPARE_FILE: &str = "run/spare";
+const SPARE_BYTES: u64 = 64 << 10;
 const DATA: &str = "data";
 
 #[derive(Serialize, Deserialize)]
@@ -145,7 +147,12 @@ impl Manifest {
             .with_role(Role::Coordinator)
             .map(|node| format!("http://{}", node.client_address()))
             .collect();
-        Ok(replace_file(&self.dir, FILE, &serde_json::to_vec_pretty(self).map_err(Error::bug)?)?)
+        let text = serde_json::to_vec_pretty(self).map_err(Error::bug)?;
+        // Only a cluster that runs can free a full disk.
+        let spare = Spare(self.dir.join(SPARE_FILE));
+        spare.lend(text.len(), || replace_file(&self.dir, FILE, &text))?;
+        spare.hold(SPARE_BYTES + text.len() as u64);
+        Ok(())
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {

@@ -19,6 +19,7 @@ use ballpark_error::{Error, Result};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
+use crate::client::Client;
 use crate::node::{CredentialsCommand, Layout};
 pub use embedded::Embedded;
 use manifest::{Manifest, Node, Role};
@@ -290,8 +291,16 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
         cluster.nodes[node].pid = child.id().unwrap_or_default();
         Ok((node, child))
     };
-    let children: Result<Vec<_>> = nodes.iter().map(spawn).collect();
-    cluster.write()?;
+    let mut children = Vec::new();
+    let spawned: Result<()> = nodes.iter().map(spawn).try_for_each(|it| it.map(|child| children.push(child)));
+    if let Err(error) = cluster.write() {
+        // No client could find them.
+        for (_, child) in &mut children {
+            _ = child.kill().await;
+        }
+        return Err(error);
+    }
+    spawned?;
     drop(lock);
 
     let cluster = &*cluster;
@@ -303,7 +312,7 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
             Err(Error::transient("not_ready", message))
         })
     };
-    try_join_all(children?.into_iter().map(ready)).await.map(drop)
+    try_join_all(children.into_iter().map(ready)).await.map(drop)
 }
 
 /// A copy has its original's keys, and its catalog has that one's addresses. Their nodes must never meet.
@@ -354,8 +363,25 @@ async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
 }
 
 async fn restart(dir: &Path) -> Result<()> {
-    let cluster = Manifest::read(dir)?;
-    for node in cluster.nodes.iter().filter(|node| process::is_running(&cluster, node)) {
+    let mut cluster = Manifest::read(dir)?;
+    // Workers that have been retired are stopped too, and nobody waits for them.
+    if cluster.with_role(Role::Worker).any(|worker| !process::is_running(&cluster, worker))
+        && let Ok(status) = Client::new(&cluster.urls, &cluster.token)?.status().await
+    {
+        let is_member = |node: &Node| status.workers.iter().any(|worker| worker.name == node.name);
+        let has_left = |node: &&Node| {
+            node.role == Role::Worker && !is_member(node) && !process::is_running(&cluster, node)
+        };
+        let left: HashSet<_> = cluster.nodes.iter().filter(has_left).map(|node| node.name.clone()).collect();
+        cluster.nodes.retain(|node| !left.contains(&node.name));
+    }
+    for at in (0..cluster.nodes.len()).filter(|&at| process::is_running(&cluster, &cluster.nodes[at])) {
+        require_others(&cluster, at)?;
+    }
+    for (at, node) in cluster.nodes.iter().enumerate().filter(|(_, node)| process::is_running(&cluster, node))
+    {
+        // Another may have died since.
+        require_others(&cluster, at)?;
         process::drain(&cluster, node).await?;
         start(dir, &node.name, UP_WITHIN).await?;
         eprintln!("{} is back.", node.name);
@@ -364,6 +390,18 @@ async fn restart(dir: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A node that might not serve again is better left running.
+fn require_others(cluster: &Manifest, node: usize) -> Result<()> {
+    if !lacks_others(cluster, node) {
+        return Ok(());
+    }
+    let stopped = cluster.nodes.iter().filter(|node| !process::is_running(cluster, node));
+    let (name, stopped) =
+        (&cluster.nodes[node].name, Vec::from_iter(stopped.map(|node| &*node.name)).join(", "));
+    let message = format!("{name} might not come back without {stopped}; first run `ballpark cluster up`");
+    Err(Error::user("nodes_stopped", message))
 }
 
 async fn down(dir: &Path) -> Result<()> {

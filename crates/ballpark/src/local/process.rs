@@ -4,8 +4,8 @@
 //! input, and it is running for exactly as long as that lock is held.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -40,6 +40,26 @@ fn log_path(cluster: &Manifest, node: &Node) -> PathBuf {
 
 pub fn is_running(cluster: &Manifest, node: &Node) -> bool {
     lock_file(cluster, node).is_ok_and(|file| file.try_lock_shared().is_err())
+}
+
+/// The process that has the node's lock. The id in `cluster.json` is an earlier one's if a start was broken off, and may
+/// be anybody's by now. It is believed only where the system does not show what a process has open.
+fn process_of(cluster: &Manifest, node: &Node) -> Option<u32> {
+    let lock = lock_file(cluster, node).ok()?.metadata().ok()?;
+    let has_lock = |pid: u32| {
+        fs::metadata(format!("/proc/{pid}/fd/0")).map(|it| (it.dev(), it.ino()) == (lock.dev(), lock.ino()))
+    };
+    let shows_ours =
+        fs::read_link("/proc/self").is_ok_and(|it| it.as_os_str() == &*std::process::id().to_string());
+    let recorded = Some(node.pid).filter(|pid| *pid > 0);
+    if !shows_ours || has_lock(node.pid).is_ok_and(|has| has) {
+        return recorded;
+    }
+    let mut pids =
+        fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let is_hidden =
+        |pid: &u32| has_lock(*pid).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied);
+    pids.find(|pid| has_lock(*pid).is_ok_and(|has| has)).or(recorded.filter(is_hidden))
 }
 
 /// Whether the node has been killed or has ended. It keeps its lock until the last of its threads is gone.
@@ -157,11 +177,12 @@ async fn end(cluster: &Manifest, nodes: &[&Node], drains: bool) -> Result<()> {
     for (signal, patience) in
         [(Signal::SIGTERM, if drains { DRAIN } else { GRACE }), (Signal::SIGKILL, GRACE)]
     {
-        for node in nodes.iter().filter(|node| node.pid > 0 && is_running(cluster, node)) {
+        for node in nodes.iter().filter(|node| is_running(cluster, node)) {
+            let Some(pid) = process_of(cluster, node) else { continue };
             let hurry = (node.role == Role::Coordinator && !drains).then_some(Signal::SIGINT);
             for signal in [Some(signal), hurry, Some(Signal::SIGCONT)].into_iter().flatten() {
                 // It may have ended this instant.
-                let _ = kill(Pid::from_raw(node.pid as i32), signal);
+                let _ = kill(Pid::from_raw(pid as i32), signal);
             }
         }
         if ended(cluster, nodes, patience).await {

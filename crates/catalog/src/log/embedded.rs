@@ -1,7 +1,7 @@
 //! The log as a folder of files: nothing to install, and for one machine only.
 //!
 //! ```text
-//! entries/41  entries/42 ..   checkpoints/40
+//! entries/41  entries/42 ..   checkpoints/40   entries.spare  checkpoints.spare
 //! ```
 //!
 //! Several coordinators can share it, and there is no lock for a paused one to keep from the others. A record is
@@ -9,31 +9,74 @@
 //!
 //! A writer that slept through a checkpoint may link a version that had been cleared away. Nobody reads it:
 //! a reader starts after the newest checkpoint, and starts again if another has appeared meanwhile.
+//!
+//! Freeing a full disk takes entries, to drop a table and to sweep, and a checkpoint between them. Room is set aside for each.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{create_synced_folder, sync_folder};
+use ballpark_storage::{Spare, create_synced_folder, sync_folder};
 
 use super::{Log, PAGE, Tail};
+
+/// The room for entries, and the step by which that for a checkpoint grows.
+const SPARE_BYTES: u64 = 1 << 20;
+/// The spare room is looked at again when so much has been written, or any of it has been used.
+const RESTOCK_AFTER: u64 = SPARE_BYTES / 4;
+const LEAST_FILE_BYTES: u64 = 4096;
 
 #[derive(Clone)]
 pub struct Embedded {
     entries: Records,
     checkpoints: Records,
+    /// The bytes since the spare room was last found whole.
+    written: Arc<AtomicU64>,
 }
 
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let log =
-            Self { entries: Records(path.join("entries")), checkpoints: Records(path.join("checkpoints")) };
+        let log = Self {
+            entries: Records(path.join("entries")),
+            checkpoints: Records(path.join("checkpoints")),
+            written: Arc::new(RESTOCK_AFTER.into()),
+        };
         create_synced_folder(&log.entries.0)?;
         create_synced_folder(&log.checkpoints.0)?;
         Ok(log)
+    }
+
+    /// For a small file that must be written before an entry can be.
+    pub(crate) fn with_room(&self, bytes: usize, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.borrowing_from(&self.entries, bytes, write)
+    }
+
+    fn borrowing_from(
+        &self,
+        records: &Records,
+        bytes: usize,
+        write: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.written.fetch_add(LEAST_FILE_BYTES.max(bytes as u64), Relaxed);
+        records.spare().lend(bytes, || write().inspect_err(|_| self.written.store(RESTOCK_AFTER, Relaxed)))
+    }
+
+    /// A checkpoint is no larger than the one before it and the entries since.
+    fn restock(&self) {
+        if self.written.load(Relaxed) < RESTOCK_AFTER {
+            return;
+        }
+        let whole_log = self.entries.bytes() + self.checkpoints.bytes() + RESTOCK_AFTER;
+        if self.checkpoints.spare().hold(whole_log.next_multiple_of(SPARE_BYTES))
+            && self.entries.spare().hold(SPARE_BYTES)
+        {
+            self.written.store(0, Relaxed);
+        }
     }
 
     /// What follows `after`, unless the checkpoint `oldest` has been replaced meanwhile.
@@ -95,7 +138,11 @@ impl Log for Embedded {
         let record = record.to_vec();
         self.on_disk(move |log| {
             let follows = log.entries.has(version - 1)? || log.checkpoints.newest()? == version - 1;
-            if follows { log.entries.offer(version, &record) } else { Ok(()) }
+            if follows {
+                log.with_room(record.len(), || log.entries.offer(version, &record))?;
+                log.restock();
+            }
+            Ok(())
         })
         .await
     }
@@ -103,10 +150,12 @@ impl Log for Embedded {
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
         let record = record.to_vec();
         self.on_disk(move |log| {
-            log.checkpoints.offer(version, &record)?;
+            log.borrowing_from(&log.checkpoints, record.len(), || log.checkpoints.offer(version, &record))?;
             log.checkpoints.sync()?;
             log.checkpoints.remove_before(version)?;
-            log.entries.remove_before(version + 1)
+            log.entries.remove_before(version + 1)?;
+            log.restock();
+            Ok(())
         })
         .await
     }
@@ -119,6 +168,16 @@ struct Records(PathBuf);
 impl Records {
     fn path(&self, version: u64) -> PathBuf {
         self.0.join(version.to_string())
+    }
+
+    fn spare(&self) -> Spare {
+        Spare(self.0.with_extension("spare"))
+    }
+
+    /// Of the files that can be seen.
+    fn bytes(&self) -> u64 {
+        let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
     }
 
     fn has(&self, version: u64) -> io::Result<bool> {

@@ -27,6 +27,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::retention::NewestDays;
 use crate::copies::{Fleet, blocking, with};
 use crate::load::{Build, Delivery, Source, stretches};
 use crate::query::until;
@@ -43,8 +44,8 @@ const ATTEMPTS: usize = 100;
 pub(crate) struct Besides {
     pub publication: Option<Publication>,
     pub forgets_files: bool,
-    /// The condition that a retention gave. The rows are deleted only if it still gives that.
-    pub expired: Option<String>,
+    /// What a retention went by. The rows are deleted only if that still holds.
+    pub expired: Option<retention::Expiry>,
     /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
     /// Set while the change may have been made. At any other time, dropping the correction changes nothing.
@@ -106,7 +107,7 @@ impl Coordinator {
     ) -> Result<u64> {
         let snapshot = self.catalog.latest().await?;
         let table = own.table_in(&snapshot)?;
-        if besides.expired.is_some() && besides.expired != retention::expired(table) {
+        if besides.expired.as_ref().is_some_and(|expiry| !expiry.holds_for(table)) {
             return Ok(0);
         }
         self.require_hosts(&snapshot)?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, PUBLIC, QUERY_HISTORY, RestoredReceipt, Snapshot,
-    Table, is_staging,
+    Table, is_staged_by_a_load,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -103,11 +103,12 @@ impl Coordinator {
         let tables = snapshot
             .tables
             .values()
-            .filter(|table| !is_staging(&table.name))
+            .filter(|table| !is_staged_by_a_load(&table.name))
             .map(|table| BackedUpTable::of(table, history.receipts_of(table.id, snapshot.version)))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
-        let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
+        let names =
+            snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staged_by_a_load(name));
         let unsound = unsound_views(snapshot);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),

@@ -43,6 +43,7 @@ use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
 use crate::copies::{Fleet, with};
+use crate::correct::NewestDays;
 use crate::load::Uncommitted;
 use crate::reachability::Verdict;
 
@@ -206,13 +207,14 @@ impl Coordinator {
         let mirror = || async {
             if self.catalog.known().workers.is_empty() { Ok(()) } else { self.tend_mirrors().await }
         };
+        let newest_days = NewestDays::default();
         tokio::join!(
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("compaction", TICK, || steward.compact()),
             repeat("growth", TICK, || steward.grow()),
             self.lay_out(|projection, snapshot| steward.is_lost(projection, snapshot)),
-            repeat("retention", 5 * TICK, || self.expire()),
+            repeat("retention", 5 * TICK, || self.expire(&newest_days)),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
     }

@@ -44,6 +44,8 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const LOAD_WITHIN: Duration = Duration::from_secs(20);
 /// The same for a change that is cheap to repeat, and whose client hears nothing meanwhile.
 const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
+/// But while witnesses have been lacking for less than this, one is probably restarting, and any change waits for it.
+const RESTART_TAKES: Duration = Duration::from_secs(8);
 /// How long a snapshot is kept from a query, for its number to be on the witnesses first.
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
@@ -150,6 +152,8 @@ pub(crate) struct Witnesses {
     witnessed: AtomicU64,
     /// The last that other nodes have been asked to note in their place.
     marked: AtomicU64,
+    /// Since when no change could be made safe, and the version at which a worker had last joined by then.
+    lacking: Mutex<Option<(Instant, u64)>>,
 }
 
 impl Coordinator {
@@ -172,10 +176,11 @@ impl Coordinator {
         // A rollback of one of these loses no row and changes no answer or right, so it need not be witnessed.
         let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
         match self.catalog.commit(change).await {
-            Ok(snapshot) => {
-                let safe = self.make_safe(snapshot.version, DEFINITION_WITHIN).await;
-                if is_layout { Ok(()) } else { safe }
+            Ok(snapshot) if is_layout => {
+                _ = self.make_safe_unless(snapshot.version, |waited| waited > DEFINITION_WITHIN).await;
+                Ok(())
             }
+            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
             Err(error) if ["table_exists", "unknown_table"].contains(&error.code.as_str()) => {
                 self.witness_nothing().await.and(Err(error))
             }
@@ -197,14 +202,26 @@ impl Coordinator {
     /// What comes before every acknowledgment: enough hosts have the log this far, other nodes have noted that, and
     /// the other coordinators have read it, or else will doubt it.
     async fn make_safe(&self, version: u64, within: Duration) -> Result<()> {
+        let is_late = |waited| {
+            let joined = self.catalog.known().workers.values().map(|worker| worker.joined).max().unwrap_or(0);
+            let mut lacking = self.witnesses.lacking.lock();
+            lacking.take_if(|(_, joined_then)| *joined_then != joined);
+            let (since, _) = lacking.get_or_insert((Instant::now(), joined));
+            waited > within && (since.elapsed() > RESTART_TAKES || waited > LOAD_WITHIN)
+        };
+        self.make_safe_unless(version, is_late).await
+    }
+
+    async fn make_safe_unless(&self, version: u64, is_late: impl Fn(Duration) -> bool) -> Result<()> {
         let began = Instant::now();
         while let Err(error) = self.witness(version).await {
-            if began.elapsed() > within {
+            if is_late(began.elapsed()) {
                 let message = format!("the change is made, but is not safe yet: {error}");
                 return Err(Error::transient("outcome_unknown", message));
             }
             sleep(TRY_AGAIN_AFTER).await;
         }
+        *self.witnesses.lacking.lock() = None;
         self.mark_acknowledged(version).await;
         Ok(())
     }

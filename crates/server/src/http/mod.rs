@@ -16,7 +16,7 @@ use ::arrow::datatypes::SchemaRef;
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
@@ -74,14 +74,16 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .merge(console::routes())
 }
 
-/// Whoever cannot be a guest may start no work, but may still watch, cancel, and close a Flight statement.
+/// Whoever cannot be a guest may start no work, but may still watch, steer, cancel, and close a Flight statement.
 async fn greet(
     State(gateway): State<Arc<Gateway>>,
     Extension(visitor): Extension<Arc<Visitor>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let starts_work = request.method() == Method::POST && !request.uri().path().ends_with("/DoAction");
+    let path = request.uri().path();
+    let starts_work =
+        !(request.method().is_safe() || path.starts_with("/v1/query/") || path.ends_with("/DoAction"));
     match gateway.greet(&visitor, bearer(request.headers())) {
         Err(error) if starts_work => {
             gateway.metrics.refused(&error);

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ballpark_catalog::staging_name;
-use ballpark_cluster::Publish;
+use ballpark_cluster::{Publish, Replacing};
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_plan::quoted;
@@ -37,8 +37,14 @@ impl Job<'_> {
     /// It is the same whenever the same command is run.
     pub(super) fn staging_key(&self) -> String {
         let Target { sources, reading, shard_key, time_column, .. } = self.target;
-        let command =
+        let mut command =
             json!([sources, std::env::current_dir().ok(), reading, self.load_id, shard_key, time_column]);
+        // A pipe has the same name whatever comes through it, so only the condition tells such commands apart.
+        if let Some(Replacing::Where(condition)) = &self.replacing
+            && self.listing.files.iter().any(|file| file.copy_of.is_some())
+        {
+            command = json!([command, condition]);
+        }
         format!("{:012x}", xxh3_64(command.to_string().as_bytes()) >> 16)
     }
 

@@ -1,0 +1,57 @@
+//! Room on a disk that is set aside for the small writes without which it could never be freed.
+//!
+//! Loads, logs and other programs may take a disk's last byte, and dropping a table then still takes a few entries in the
+//! catalog. So a file of filler holds some room, and gives up as much of it as one write needs. It means nothing, is never
+//! synced, and may be lost or shared by several processes.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+
+const PAGE: u64 = 4096;
+
+#[derive(Clone)]
+pub struct Spare(pub PathBuf);
+
+impl Spare {
+    /// Holds so many bytes, or as many as the disk has. Says whether that is all of them.
+    pub fn hold(&self, bytes: u64) -> bool {
+        let resize = || {
+            let mut file = File::options().append(true).create(true).open(&self.0)?;
+            let held = file.metadata()?.len();
+            if held > bytes {
+                return file.set_len(bytes);
+            }
+            // Zeros would take no room on a file system that compresses.
+            let mut filler = vec![0; (bytes - held).min(64 * PAGE) as usize];
+            let mut lacking = (bytes - held) as usize;
+            while lacking > 0 {
+                rand::fill(&mut filler[..]);
+                let piece = lacking.min(filler.len());
+                file.write_all(&filler[..piece])?;
+                lacking -= piece;
+            }
+            Ok(())
+        };
+        resize().is_ok()
+    }
+
+    /// Makes a write of about so many bytes, and repeats it with more room for as long as the disk is full.
+    pub fn lend(&self, bytes: usize, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        loop {
+            match write() {
+                Err(error) if error.kind() == ErrorKind::StorageFull && self.release(bytes as u64) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn release(&self, bytes: u64) -> bool {
+        let release = || {
+            let file = File::options().write(true).open(&self.0).ok()?;
+            let left = file.metadata().ok()?.len().checked_sub(bytes.max(1).next_multiple_of(PAGE))?;
+            file.set_len(left).ok()
+        };
+        release().is_some()
+    }
+}

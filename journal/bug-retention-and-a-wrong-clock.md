@@ -1,0 +1,18 @@
+# A wrong clock made a retention empty a table
+
+**How it showed.** A coordinator's clock was two years ahead for 15 s. A table with one row dated 9999-12-31 lost all its other rows, and `query_history` all its real ones.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** Age counted back from the earlier of the clock and the newest row. One row dated ahead left the clock alone in charge, and the wrong clock wrote such rows itself.
+
+**Fix.** Age counts back from the newest row that is not dated after today, which is read if the statistics do not show it. Today is the earliest of three readings: the
+coordinator's clock, what that should show by the steady clock, and the median of up to seven hosts' clocks. A jump is believed once it has lasted a day.
+
+**Test.** `test_clocks_that_are_all_ahead_*` and `test_rows_that_a_wrong_clock_has_dated_*` in tests/defects/test_operations.py.
+
+**Cost.** A table with rows dated ahead and none of today keeps more rows, and takes a query when its segments change. A clock that is set right, or a machine that has slept,
+holds retention back for a day. Workers answer one more request. If most machines are wrong from before the coordinator starts, and rows are dated by them, that is
+just what a long shutdown looks like, and older rows expire.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,249 @@
+"""Wrong clocks, full disks, restarts and backups, as an operator meets them."""
+
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow
+import pytest
+from harness import BINARY, Cluster, Refused, eventually
+from test_durability import count, ids, status
+
+LIBRARY_ROOTS = (Path(__file__).parents[2] / ".tools/debian", Path("/"))
+RECENT = "SELECT 0 AS id, current_date - range::INT AS day FROM range(100)"
+LONG_AGO = "SELECT 0, current_date - 1000"
+
+
+def give_clock(cluster, names, offset):
+    """Restarts nodes with a wall clock of their own, and returns the function that sets it."""
+
+    def set_clock(offset):
+        (cluster.folder / "next.clock").write_text(offset)
+        (cluster.folder / "next.clock").rename(cluster.folder / "clock")
+
+    set_clock(offset)
+    library, *_ = (it for root in LIBRARY_ROOTS for it in root.glob("usr/lib/*/faketime/libfaketimeMT.so.1"))
+    cluster.variables = {
+        "LD_PRELOAD": str(library),
+        "FAKETIME_TIMESTAMP_FILE": str(cluster.folder / "clock"),
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    for name in names:
+        cluster.kill(name)
+    cluster.manage("up")
+    cluster.variables = {}
+    return set_clock
+
+
+def expire(cluster, table):
+    """Returns once a retention of a year has deleted something."""
+    before = count(cluster, table)
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '1 year')")
+    eventually(lambda: count(cluster, table) < before)
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_clocks_that_are_all_ahead_do_not_empty_a_table_that_has_a_row_in_the_far_future(up, kind):
+    cluster = up("--workers 2 --partitions 1")
+    rows = f"SELECT id, day::{kind} AS day FROM ({RECENT} UNION ALL {LONG_AGO} UNION ALL SELECT 0, DATE '9999-12-31')"
+    cluster.load("t", rows, "--time-column day")
+    give_clock(cluster, cluster.nodes, "+730d")
+    expire(cluster, "t")
+    assert count(cluster) == 101
+
+
+@pytest.mark.parametrize("fault", ["every clock jumps", "the coordinator starts with a wrong one"])
+def test_rows_that_a_wrong_clock_has_dated_do_not_bear_it_out(up, fault):
+    cluster = up("--workers 2")
+    cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    if fault == "every clock jumps":
+        give_clock(cluster, cluster.nodes, "+0")("+730d")
+    else:
+        give_clock(cluster, ["coordinator-0"], "+730d")
+    cluster.sql("INSERT INTO t SELECT 0, current_date")
+    assert cluster.sql("SELECT MAX(day) - MIN(day) > 1700 FROM t") == [[True]]
+    expire(cluster, "t")
+    assert count(cluster) == 101
+
+
+def test_a_table_that_an_earlier_release_let_be_named_like_a_staging_table_is_backed_up(up):
+    cluster = up("--workers 2")
+    # The key of a staging table is the one way left to such a name.
+    rows = cluster.duckdb.sql(ids(0, 10)).to_arrow_table()
+    for key in ["bay", "0123456789ab"]:
+        cluster.http("POST", f"/v1/tables/pallets/load?staging={key}&load_id=x", stream(rows))
+    cluster.sql("CREATE TABLE pallets (id BIGINT)")
+    cluster.sql("REVOKE SELECT ON pallets FROM PUBLIC")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    restored = up("--workers 2")
+    restored.run("restore", folder)
+    tables = {table["name"]: table["rows"] for table in status(restored)["tables"]}
+    assert tables == {"pallets": 0, "pallets (loading bay) restored": 10}
+    sql = 'SELECT * FROM "pallets (loading bay) restored"'
+    assert "may not read" in restored.run("query", sql, token=restored.issue("anybody"), check=False).stderr
+
+
+def stream(rows):
+    sink = pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_table(rows)
+    return sink.getvalue().to_pybytes()
+
+
+def test_a_backup_whose_list_is_damaged_is_refused(up):
+    cluster = up("--workers 2")
+    cluster.load("t", "SELECT (range / 7)::DECIMAL(12, 2) AS d FROM range(3000)")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    sound = (file := folder / "backup.json").read_text()
+    scale = sound.index("2\n", sound.index("Decimal128") + 12)
+    file.write_text(f"{sound[:scale]}3{sound[scale + 1 :]}")
+    assert "damaged" in cluster.run("restore", folder, check=False).stderr
+    file.write_text(sound)
+    cluster.run("restore", folder)
+    cluster.check("SELECT SUM(d) FROM t")
+
+
+def free_a_full_disk(folder):
+    disk = folder / "cluster"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "small", disk], check=True)
+
+    def fill():
+        with contextlib.suppress(OSError), open(disk / "filler", "ab", 0) as filler:
+            while True:
+                filler.write(bytes(4096))
+
+    cluster = Cluster(folder, "--workers 2 --partitions 2 --coordinator-flag=--history-seconds=4")
+    try:
+        cluster.load("kept", ids(0, 10))
+        cluster.load("big", "SELECT md5(range::VARCHAR) AS s FROM range(200000)")
+        fill()
+        cluster.manage("restart")
+        fill()
+        cluster.sql("DROP TABLE big")
+        eventually(lambda: shutil.disk_usage(disk).free > 4 << 20)
+        cluster.load("kept", ids(10, 20))
+        assert count(cluster, "kept") == 20
+    finally:
+        (disk / "filler").unlink(missing_ok=True)
+        cluster.manage("down")
+
+
+def test_a_cluster_whose_one_disk_is_full_restarts_and_drops_a_table_to_free_it(tmp_path):
+    """In namespaces of its own: for the disk, and so that no process is left whatever happens."""
+    script = f"from test_operations import *; free_a_full_disk(Path({str(tmp_path)!r}))"
+    alone = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
+    done = subprocess.run(
+        [*alone, sys.executable, "-c", script],
+        cwd=Path(__file__).parent,
+        env={**os.environ, "BALLPARK_BINARY": BINARY},
+        capture_output=True,
+        text=True,
+        timeout=240,
+    )
+    assert done.returncode == 0, done.stderr
+
+
+def test_down_signals_the_node_and_not_whoever_has_the_id_that_is_written_down(up):
+    cluster = up("--workers 1")
+    sound = (file := cluster.dir / "cluster.json").read_text()
+    with subprocess.Popen(["sleep", "200"]) as stranger:
+        try:
+            described = json.loads(sound)
+            described["nodes"][0]["pid"] = stranger.pid
+            file.write_text(json.dumps(described))
+            cluster.run("cluster", "down", "--dir", cluster.dir)
+            assert stranger.poll() is None and not any(map(cluster.alive, cluster.nodes))
+        finally:
+            file.write_text(sound)
+            stranger.kill()
+
+
+@pytest.mark.parametrize(
+    ("flags", "stopped"),
+    [("--workers 2 --catalog etcd", ["catalog-2"]), ("--workers 3", ["worker-1", "worker-2"])],
+)
+def test_restart_stops_no_node_that_would_wait_for_one_that_is_down(up, flags, stopped):
+    cluster = up(flags)
+    cluster.load("t", ids(0, 1000))
+    for name in stopped:
+        cluster.kill(name)
+    assert stopped[0] in cluster.run("cluster", "restart", "--dir", cluster.dir, check=False).stderr.split("without")[-1]
+    assert eventually(lambda: cluster.run("query", "SELECT COUNT(*) FROM t", check=False).returncode == 0)
+    cluster.manage("up")
+    cluster.manage("restart")
+    assert count(cluster) == 1000
+
+
+def test_restart_does_not_wait_for_workers_that_have_been_retired(up):
+    cluster = up("--workers 4 --copies 2 --coordinator-flag=--history-seconds=2")
+    cluster.load("t", ids(0, 1000))
+    for name in ["worker-2", "worker-3"]:
+        cluster.http("DELETE", f"/v1/workers/{name}")
+    eventually(lambda: len(status(cluster)["workers"]) == 2)
+    for name in ["worker-2", "worker-3"]:
+        cluster.manage("stop", name)
+    cluster.manage("restart")
+    assert count(cluster) == 1000
+
+
+@pytest.mark.apart
+def test_a_definition_waits_for_one_of_two_workers_to_restart(up):
+    cluster = up("--workers 2")
+    for table in ["a", "b"]:
+        cluster.manage("stop", "worker-1")
+        with ThreadPoolExecutor() as pool:
+            creating = pool.submit(cluster.sql, f"CREATE TABLE {table} (id BIGINT)")
+            time.sleep(2)
+            cluster.start("worker-1")
+            creating.result()
+
+
+def test_a_coordinator_that_is_stopping_begins_no_undo_and_another_does(up):
+    cluster = up("--workers 2 --coordinators 2")
+    for load in range(6):
+        cluster.load("t", ids(load, load + 1), f"--load-id job-{load}")
+    # A guest whose request is still arriving keeps it from ending.
+    guest = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))
+    with contextlib.closing(guest):
+        guest.request("GET", "/v1/status", headers={"Authorization": f"Bearer {cluster.token}"})
+        guest.getresponse().read()
+        guest.request("POST", "/v1/query", headers={"Authorization": f"Bearer {cluster.token}", "Content-Length": "99"})
+        os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
+
+        def is_stopping():
+            try:
+                cluster.http("GET", "/readyz").close()
+            except Refused as refusal:
+                return "stopping" in refusal.body
+
+        eventually(is_stopping)
+        with pytest.raises(Refused, match="stopping"):
+            cluster.http("DELETE", "/v1/tables/t/loads/job-0")
+        for load in range(6):
+            cluster.run("undo", "t", f"job-{load}")
+    assert count(cluster, url=cluster.urls[1]) == 0
+
+
+def test_piped_backfills_of_different_days_run_side_by_side(up):
+    cluster = up("--workers 2")
+    cluster.sql("CREATE TABLE t (day BIGINT, v BIGINT)")
+
+    def backfill(day):
+        cluster.run("load", "t", "-", "--replace-where", f"day = {day}", input=f"day,v\n{day},1\n")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(backfill, range(20)))
+    assert cluster.sql("SELECT COUNT(*), COUNT(DISTINCT day) FROM t") == [[20, 20]]
+    assert [table["name"] for table in status(cluster)["tables"]] == ["t"]
