@@ -1,6 +1,7 @@
 """Every kind of write ends as a plain load does, and can be taken back. These are the siblings of test_durability.py's cases."""
 
 import contextlib
+import json
 import os
 import random
 import subprocess
@@ -32,11 +33,12 @@ def test_D01_staged_rows_that_lost_a_copy_get_another_before_they_are_acknowledg
         staged = copies_by_segment(cluster)
         destroy(cluster, min(staged.values(), key=sorted).pop())
         release()
+        # A compaction may land at any time. The files that it replaces stay, so the list is taken first.
+        [table] = json.load(cluster.http("GET", "/v1/backup"))["tables"]
         found = copies_by_segment(cluster)
         assert load.wait(30) == 0
-    assert count(cluster) == 300_000
-    # A compaction may have been under way, so only those that the table has are counted.
-    assert sum(len(holders) >= 2 for holders in found.values()) >= status(cluster)["tables"][0]["segments"]
+    assert count(cluster) == table["rows"] == 300_000
+    assert all(len(found[f"{segment}.segment"]) >= 2 for segment in table["segments"])
 
 
 @pytest.mark.parametrize("rotten", [1, 2])
