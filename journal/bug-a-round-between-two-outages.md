@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
+**What is left.** In 18 more random outages, two queries each showed one round at the instant that their paused coordinator woke. Those seem to have been on their way as it was paused, which no check can rule out.
+
 **Who tried to break it.** Nobody yet.

@@ -27,7 +27,7 @@ The suites ran once and unseeded, and count an interval if it is within ±50% be
 | TPC-H at scale 0.3, with an interval | 15 of 22 | 14: q16 had its first at 88% read |
 | TPC-DS at scale 0.5 | 42 of 99 | 39: q52, q58 and q89 have estimates, but none so narrow |
 
-Every cell of those Larkspur queries states an interval, before and after. At `490106c` TPC-DS q4 failed, where `255d56e` answered it.
+Every cell of those Larkspur queries states an interval, before and after. At `490106c` TPC-DS q4 failed, where `255d56e` answered it. That is [mended](bug-a-cte-on-disk-changed-its-types.md).
 
 **Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 10,
 so an upgrade stops all nodes and starts them again. Resume tokens and console sessions from before it are refused.
