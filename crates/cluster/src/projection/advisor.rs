@@ -86,18 +86,22 @@ impl Advisor {
             choices.iter().position(|choice| choice.wishes.iter().all(|wish| serves(&it.definition, wish)))
         };
         kept.sort_by_key(|it| wanted(it).unwrap_or(usize::MAX));
-        let too_large = self.displaced(&kept, &[], budget, snapshot).len();
+        // If they have outgrown the budget nothing is gained, so it is the least missed that go.
+        let by_loss =
+            kept.iter().copied().sorted_by(|a, b| loss(&[b], demand).total_cmp(&loss(&[a], demand)));
+        let too_large = self.displaced(&by_loss.collect_vec(), &[], budget, snapshot);
+        kept.retain(|it| !too_large.iter().any(|other| other.name == it.name));
         let mut created = Vec::new();
         for choice in new {
             let more = [&created[..], &[choice]].concat();
             let displaced = self.displaced(&kept, &more, budget, snapshot);
             let gained = more.iter().flat_map(|it| &it.wishes).filter(|wish| !is_served(wish));
             let gain: f64 = gained.filter_map(|wish| Some(demand.wishes.get(wish)?.worth(false))).sum();
-            if displaced.len() <= too_large || gain >= loss(&displaced, demand) {
+            if displaced.is_empty() || gain >= loss(&displaced, demand) {
                 created = more;
             }
         }
-        for projection in self.displaced(&kept, &created, budget, snapshot) {
+        for projection in [too_large, self.displaced(&kept, &created, budget, snapshot)].concat() {
             let worst = self.outgrown.entry(projection.definition.table.clone()).or_insert(1.0);
             *worst = worst.max(overhead(projection, snapshot).unwrap_or(1.0));
             dropped.push(projection);
@@ -423,6 +427,21 @@ mod tests {
             script.is_busy = false;
             assert_eq!(script.after(7), ["abcd"]);
         }
+    }
+
+    #[test]
+    fn when_the_budget_shrinks_the_projection_goes_that_is_least_missed() {
+        let mut script = Script { is_busy: true, ..Script::with_room_for(7) };
+        let (wish, wanted) = script.ask("e", 5.0, 1.0).demand.wishes.drain().next().unwrap();
+        script
+            .demand
+            .wishes
+            .insert(ProjectionDefinition { shard_key: Some((0, "e".into())), ..wish }, wanted);
+        assert_eq!(script.after(7), ["e"]);
+        assert_eq!(script.ask("abc", 100.0, 100.0).after(7).len(), 2);
+        assert_eq!(script.ask("d", 5.0, 3.0).after(7).len(), 2);
+        script.advisor.options.budget *= 0.8;
+        assert!((0..60).all(|_| script.after(1) == ["abc"]));
     }
 
     #[test]

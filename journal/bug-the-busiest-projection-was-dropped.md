@@ -1,0 +1,15 @@
+# The projection that most queries read was dropped for a small one
+
+**How it showed.** In `rush` with seed 7919, it went a second after a projection of two columns was made. The next took 225 s to build, and the p99 to a usable answer was 12 s.
+
+**Found by.** The checker of promises, by the fault suite.
+
+**Cause.** When the projections outgrew their budget, the last in the advisor's order went, whatever was lost. One that did not serve every wish for its table came last, so a single new column was enough.
+
+**Fix.** Those go first whose queries would lose least. A new one is then weighed against all that it displaces besides.
+
+**Test.** `when_the_budget_shrinks_the_projection_goes_that_is_least_missed`, in `projection/advisor.rs`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
