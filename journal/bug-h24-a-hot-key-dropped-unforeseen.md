@@ -13,4 +13,4 @@ column of one side is joined to that side first.
 
 **Cost.** Some joins of three tables have another order. A key in under a twentieth of each segment's rows is within the error of the counts, and is not seen.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried a hot key that is a text, and another order of the tables. Those held. The same table in a subquery [did not](bug-h24-a-hot-key-dropped-by-a-subquery.md).

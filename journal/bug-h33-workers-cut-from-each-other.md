@@ -11,4 +11,4 @@ estimates. That path can run on the coordinator alone. This also ends queries wh
 
 **Cost.** Such a query has no more estimates, even if the cut heals soon after.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, cut one worker of three from the other two, with two copies. Two joins, a nested query and a window were right within 7 s.

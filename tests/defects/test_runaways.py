@@ -273,6 +273,17 @@ def test_a_hot_key_is_not_listed_before_a_third_table_drops_it_unforeseen(start,
         assert_same(cluster.sql(sql, without=without), cluster.duckdb.execute(kept).fetchall())
 
 
+def test_a_hot_key_is_not_listed_before_a_subquery_drops_it(start):
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i % 200000 * 2 + 1 AS odd, odd - 1 AS even, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
+    sql = "SELECT SUM(sqrt(a.id + b.id)) FROM a JOIN b ON a.k = b.k WHERE "
+    wanted = cluster.duckdb.execute(sql + "b.id % 2 = 1").fetchall()
+    for condition in ["b.id IN (SELECT odd FROM c)", "NOT EXISTS (SELECT 1 FROM c WHERE even = b.id)"]:
+        assert_same(cluster.sql(sql + condition, seconds=30), wanted)
+
+
 @pytest.mark.parametrize(
     "value",
     [

@@ -12,7 +12,7 @@ use super::flatten::{Attached, Block, NESTED, equality};
 use super::fold::Fold;
 use super::ranges::expected_rows;
 use super::scope::{Inputs, Scope};
-use super::sizes::{are_unique_in, as_key, keys_of, largest, partners, satellites_of};
+use super::sizes::{are_unique_in, as_key, keys_of, largest, partners, satellites_of, sieves};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::summary::Summary;
 use super::{Planned, obstacle};
@@ -91,6 +91,9 @@ impl Chain {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 && !is_due => {
                     let satellites = satellites_of(input, joined, &tables, &predicates, scope);
                     let mut right = Block { tables: [vec![input], satellites].concat(), ..Block::default() };
+                    right
+                        .attached
+                        .extend(attached.extract_if(.., |it| sieves(it, input, joined, &predicates, scope)));
                     tables.retain(|other| !right.tables.contains(other));
                     let inside = right.inputs();
                     chain.rows *= partners(input, joined, &predicates, scope);

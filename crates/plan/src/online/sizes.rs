@@ -6,10 +6,11 @@ use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::chain::is_unique_in;
-use super::flatten::{Block, equality};
+use super::flatten::{Attached, Block, equality};
 use super::ranges::{distinct, expected_rows};
 use super::scope::{Inputs, Scope};
 use super::source::{CACHED_ROWS, GATHERED_ROWS, TRIFLING_ROWS};
+use crate::JoinKind;
 
 /// Several keys are taken to be unique if they have so many values for each row.
 const VALUES_TO_SPARE: f64 = 4.0;
@@ -116,6 +117,19 @@ fn sieve_of(
             && (is_small && undoes_it || may_fan_out && pays && between.any(spoils_fold))
     };
     tables.iter().copied().filter(|&other| other != input).find(is_sieve)
+}
+
+/// The same of a semi or an anti join on a unique column of `input`, where one key could make that many pairs.
+pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> bool {
+    let inside = it.block.inputs();
+    let is_unique = |(ours, _): (&Expr, &Expr)| is_unique_in(input, ours, scope);
+    matches!(it.kind, JoinKind::Semi | JoinKind::Anti)
+        && it.summary.is_none()
+        && it.block.attached.is_empty()
+        && it.block.tables.iter().all(|&other| scope.facts(other).table_rows() <= CACHED_ROWS)
+        && it.on.iter().all(|condition| scope.inputs_of(condition) & !(inside | 1 << input) == 0)
+        && it.on.iter().filter_map(|condition| as_key(condition, inside, scope)).any(is_unique)
+        && most_pairs_of_a_key(input, joined, predicates, scope) >= Repeats::TOO_MANY_PAIRS
 }
 
 /// The pairs that joining `input` would make of one key, if all the repeated values of each side were that one.

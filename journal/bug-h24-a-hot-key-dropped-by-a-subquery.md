@@ -1,0 +1,15 @@
+# H24: a subquery dropped a hot key only once its pairs had been listed
+
+**How it showed.** With `b.id IN (SELECT ..)` in the place of [the third table](bug-h24-a-hot-key-dropped-unforeseen.md), a query with estimates had no end in 20 s. Without them it took 0.4 s.
+
+**Found by.** An engineer who tried to break that fix.
+
+**Cause.** Only an inner join was ever made a part of another join's side.
+
+**Fix.** So is a semi or an anti join, under the same conditions (`sieves` in `plan/online/sizes.rs`).
+
+**Test.** `test_a_hot_key_is_not_listed_before_a_subquery_drops_it` in `tests/defects/test_runaways.py`.
+
+**Cost.** Some such queries have another order of joins.
+
+**Who tried to break it.** Nobody yet.
