@@ -13,4 +13,6 @@ copy has its original's keys and addresses, so it is first started only while th
 
 **Cost.** `cluster.json` has one more field. With etcd, a copy and its original cannot run at once.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it moved clusters of both catalogs, which kept their rows, and a copy beside its running original was
+refused. But a copy that had been in use under an earlier release went back to the day of the copy at the upgrade, and a copy whose original had been renamed
+started beside it and stopped its answers.

@@ -12,4 +12,5 @@
 
 **Cost.** Whoever edits the list must remove the field. Older backups have none, and are read unchecked.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it flipped 150 random bits, one at a time, and each list was refused. A sound one with fractions and odd
+characters was restored, and so was a table from an earlier release's.

@@ -14,4 +14,5 @@ If they differ, the command fails, and names both ways on.
 
 **Cost.** The catalog has the list twice for a moment. After an interruption, a job whose files really are new under the old names needs an operator's word.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it changed the files' mode after an interruption, and made a load of 12,000 files on etcd. Both went in
+once. With `--replace-where`, the rows outside the range went in twice.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored a backup that had that table into a new cluster, and one that lacked it into a cluster whose
+admin had asked for its own. Both went through. The race itself was not run.

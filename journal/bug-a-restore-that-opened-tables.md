@@ -16,4 +16,5 @@ tests/defects/test_sharing.py.
 
 **Cost.** In a cluster that was closed by default before the restore, the backup's readers must be granted again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored a cluster that was closed by default, with grants on tables, on views of views and on all
+tables, whole and table by table. Four readers could read just what they could before. The new cluster had nothing of its own.

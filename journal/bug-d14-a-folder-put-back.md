@@ -18,4 +18,5 @@ expected to fail.
 **Cost.** The first start after a worker's folder has been copied to a new disk waits for all other hosts, unless a coordinator is serving. So does every cold
 start on a file system that numbers its files anew at each mount.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it copied the folders of clusters of 3 and 9 workers to a new place, and after one whole start killed them
+and started them without a worker, three times each. They always answered. No catalog was rolled back, so this tries only the cost.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran five sets of flags twice, and each gave the same rows both times. But with `--merge-schema` and a
+table whose other columns had names, a second run put its values in new columns `column0` and `column1`.

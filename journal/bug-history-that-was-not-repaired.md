@@ -14,4 +14,6 @@ resumed query finds them only on workers that held them before, as after a chang
 
 **Cost.** More is copied after a loss: after the tables' own segments, and only on to disks with room to spare.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it replaced three disks in turn, and lost and retired two workers in turn, and the undo brought every row
+back. But `status` said that all was copied while a dead worker had left 13 such files with one copy, and for a second or two even if it was retired. A second
+loss then failed the undo.

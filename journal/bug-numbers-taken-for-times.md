@@ -15,4 +15,5 @@ sent as the times that they are.
 
 **Cost.** `--type` no longer reads a number as days or microseconds since 1970, nor an interval as text.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 30 pairs of a Parquet column and a named type, before and after the fix. No number became a
+wrong date or time. A column of nothing but NULLs could no longer be named BOOLEAN. Python was not tried.

@@ -12,4 +12,5 @@
 
 **Cost.** A view of such a table must be made again by hand after a restore, which warns of it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it made two such tables with the earlier release, upgraded, and backed up. Both were restored with their
+rows.

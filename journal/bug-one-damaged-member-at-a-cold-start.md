@@ -13,4 +13,5 @@ one does, and is replaced once the others have a quorum. It tries again every 5 
 
 **Cost.** etcd reads its files twice at each start. Damage that takes it over 5 s to find is not noticed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it killed the cluster 15 times, and removed, emptied, cut or overwrote parts of one member's database or
+log, or killed the members again as they started. It was always up within 3 s, with every row.

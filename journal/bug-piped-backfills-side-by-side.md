@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it piped eight days in at once. All went through, and each day was there once.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a cluster must be brought up before it is restarted.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restarted with a member dead, which was refused, and with one worker of two or three dead, which went
+through. But with a member paused, or a worker dead where there is one copy or one host, the restart still stopped a serving cluster.

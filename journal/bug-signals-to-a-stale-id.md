@@ -12,4 +12,5 @@
 
 **Cost.** None. Where `/proc` does not show a process's files, the id is believed as before.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it put a bystander's id in `cluster.json` for every node. `down` stopped the nodes, and the bystander ran
+on.

@@ -13,4 +13,5 @@ for as long as the history.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it paused an export for seven histories while its rows were deleted or its table dropped, and changes went
+on. Both exports were whole, and the space came back 6 s after the last, with a history of 2 s.

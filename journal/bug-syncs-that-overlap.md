@@ -13,4 +13,5 @@ slow replacement likewise brought deleted rows back.
 
 **Cost.** The run that is overtaken fails with `table_changed`. With `--every` it looks again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran three at once, some 640 runs in all, on a folder whose files were added to and merged. None of 760
+answers had a row twice, and the table ended in step.

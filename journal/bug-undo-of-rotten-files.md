@@ -13,4 +13,5 @@ with the next disk.
 
 **Cost.** An undo reads every copy of the files that it brings back.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cut or overwrote one, two and all three copies of replaced rows, also with the sound one's worker down.
+The undo brought back every row, or failed and changed nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran `up`, `restart` and `down` in turn with only warnings logged. All seven commands went through.
