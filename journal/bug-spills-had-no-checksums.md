@@ -12,6 +12,6 @@ DataFusion's spills are checked block by block as they are read (`exact/node/che
 **Test.** `tests/defects/test_spills.py`.
 
 **Cost.** A hash of each spilled byte as it is written and as it is read, and a hash and a copy of each parcel that is opened. A parcel is some 9 bytes longer in the node protocol. A coordinator reads a large answer back once more.
-Damage to those rows of a coordinator after that check, while it uses or sends them, is not seen.
+Damage to those rows of a coordinator after that check, while it uses or sends them, is not seen, and has a marked test. Every way out reads them as plain memory, and there was no time to give each a check.
 
 **Who tried to break it.** Nobody yet.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 from pathlib import Path
 
@@ -70,3 +71,20 @@ def test_damage_to_rows_that_a_coordinator_is_gathering_changes_no_answer(up):
     cluster.load("a", ROWS.format(4_000_000), "--shard-key id")
     sql = "WITH c AS (SELECT id, v, random() AS r FROM a) SELECT SUM(id) FROM c WHERE r < 2 UNION ALL SELECT SUM(v) FROM c"
     check_under_damage(cluster, "coordinator-0", "fd", flip_bits, sql)
+
+
+@pytest.mark.xfail
+def test_damage_to_a_large_answer_while_it_is_sent_changes_no_answer(up):
+    """The coordinator checks its files once, and then sends them as fast as its client reads."""
+    cluster = up("--workers 1 --layout fixed")
+    cluster.load("a", ROWS.format(2_500_000), "--shard-key id")
+    reply = cluster.http("POST", "/v1/query", {"sql": "SELECT id, v FROM a"}, timeout=120)
+    while b'"exact"' not in (line := reply.readline(2000)):
+        assert line
+    for path, _ in scratch_files(cluster.nodes["coordinator-0"], "map_files"):
+        with open(path, "r+b", 0) as file:
+            if size := os.fstat(file.fileno()).st_size:
+                flip_bits(file, 2 * size - 2000)
+    with contextlib.suppress(OSError, json.JSONDecodeError):
+        rows = json.loads(line + reply.readline())["rows"]
+        assert len({id for id, _ in rows}) == 2_500_000
