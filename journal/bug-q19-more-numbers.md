@@ -3,6 +3,8 @@
 **How it showed.** `id INTERSECT price` stayed an integer, so `//` dropped its fraction. `ANY_VALUE` of a sum of integers, and `HUGEINT '100'`, kept one. Places
 were not rounded away under a tuple's IN or `= ANY (ARRAY ..)`, and once too seldom in a UNION ALL under a UNION.
 
+A remainder that would need over 38 digits was exact, where DuckDB takes it of doubles.
+
 **Found by.** The engineer who tried to break the second round of fixes to SQL.
 
 **Cause.** EXCEPT and INTERSECT are joins, which have the types of their left side. The rest were missing from `dialect/numbers.rs`, or were spelled out before
@@ -11,10 +13,11 @@ it could see them.
 **Fix.** Each has DuckDB's type. Two are open. A stored HUGEINT is a DECIMAL(38, 0), as loaded ones of that type truly are; telling them apart needs a new type
 in the catalog, and refusing both would refuse right answers. And a plan does not show parentheses around the first branches of a union.
 
-**Test.** `test_except_and_intersect_have_the_type_of_both_sides`, `test_a_sum_of_integers_stays_one_however_it_is_picked`,
+**Test.** `test_a_remainder_that_needs_too_many_digits_is_of_doubles`,
+`test_except_and_intersect_have_the_type_of_both_sides`, `test_a_sum_of_integers_stays_one_however_it_is_picked`,
 `test_places_are_rounded_away_in_tuples_arrays_and_unlike_unions`, `test_a_stored_sum_of_integers_is_still_whole`,
 `test_places_are_rounded_away_in_a_union_in_parentheses` in `tests/defects/test_types.py`.
 
-**Cost.** None. The last two tests are expected to fail.
+**Cost.** Such a remainder has a double's error, as in DuckDB: `SUM(id) % 0.1` may be 0.0999. The last two tests are expected to fail.
 
 **Who tried to break it.** Nobody yet.

@@ -17,5 +17,4 @@ The same types decide `//`, a median and a cast to HUGEINT, so the refusals of t
 **Cost.** One more walk of each plan. Such answers have fewer places than PostgreSQL's. A plan does not show parentheses around the first branches of a
 chain of unions, so there a number is rounded once where DuckDB may round it twice.
 
-**Who tried to break it.** A third engineer, who did not write it, asked 3,800 random queries of mixed exact numbers, and some sixty by hand. They found [six
-more ways](bug-q19-more-numbers.md) to a type that is not DuckDB's.
+**Who tried to break it.** A third engineer, who did not write it, asked 5,900 random queries of mixed exact numbers, and some sixty by hand. They found [more ways](bug-q19-more-numbers.md) to a type that is not DuckDB's.

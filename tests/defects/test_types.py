@@ -452,3 +452,7 @@ def test_a_comparison_after_such_a_test_is_of_the_whole_too(up):
 
 def test_a_range_may_have_an_interval_with_no_quotes(up):
     with_orders(up).check("SELECT id, SUM(id) OVER (ORDER BY day RANGE INTERVAL 7 DAY PRECEDING) FROM orders")
+
+
+def test_a_remainder_that_needs_too_many_digits_is_of_doubles(up):
+    check_both_paths(with_orders(up), "SELECT SUM(price) % 0.01, SUM(id) % 0.1, SUM(price) % 0.1, MAX(price) % 0.01 FROM orders GROUP BY id % 7")

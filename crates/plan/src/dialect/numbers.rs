@@ -303,6 +303,12 @@ impl Follower {
             Expr::BinaryExpr(it) if it.op.is_numerical_operators() || is_bitwise(it.op) => {
                 match first.under(it.op, of[1]) {
                     Number::None => self.by_our_type(expr),
+                    // A remainder of decimals that would need over 38 digits.
+                    Float if !of.contains(&Float) => {
+                        convert(&mut it.left, &DataType::Float64);
+                        convert(&mut it.right, &DataType::Float64);
+                        Float
+                    }
                     number => number,
                 }
             }
