@@ -29,5 +29,14 @@ The suites ran once and unseeded, and count an interval if it is within ±50% be
 
 Every cell of those Larkspur queries states an interval, before and after. At `490106c` TPC-DS q4 failed, where `255d56e` answered it. That is [mended](bug-a-cte-on-disk-changed-its-types.md).
 
+The mix, on those events by their own key, in two alternating runs on a crowded host. Again the figures say how many times less CPU it takes than DuckDB.
+
+| | `255d56e` | `437cddb` |
+|---|---|---|
+| To a usable answer | 1.9 and 1.6 | 2.0 and 2.1 |
+| To the exact answer | 0.88 and 0.81 | 1.00 and 1.05 |
+
+[The coverage table](../docs/coverage.md) is of `437cddb`. Its nested cases were run again with the fixes of `d996e3c`, 100 times each, and none fell short.
+
 **Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 10,
 so an upgrade stops all nodes and starts them again. Resume tokens and console sessions from before it are refused.
