@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What is left.** In 18 more random outages, two queries each showed one round at the instant that their paused coordinator woke. Those seem to have been on their way as it was paused, which no check can rule out.
+**What is left.** In 20 more random outages nothing narrowed. In 18 on a starved, unoptimised build, two queries each showed one round at the instant that their paused coordinator woke. Those seem to have been on their way as it was paused, which no check can rule out.
 
 **Who tried to break it.** Nobody yet.

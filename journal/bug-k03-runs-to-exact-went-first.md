@@ -13,7 +13,7 @@ The metric `urgent_rounds` counted them as meant, and not as sent.
 
 **Fix.** Rounds are at hand only once their stage is in.
 
-**Test.** `test_K03_*` in `tests/defects/test_overload.py`, and every script in `query/rounds.rs`. At `437cddb`, `overload_fixed` passed twice with seed 7919: its worst 10 s had 94% and 77% of capacity.
+**Test.** `test_K03_*` in `tests/defects/test_overload.py`, and every script in `query/rounds.rs`. At `437cddb`, `overload_fixed` passed twice with seed 7919: its worst 10 s had 94% and 77% of capacity. Seed 5 passed at `3ffe6fc`, with 79%.
 
 **Cost.** On a saturated cluster a run to exact waits, as the design says: in `overload_fixed`, about 5 s from usable to exact, where it was 0.6.
 
