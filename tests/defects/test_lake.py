@@ -1195,6 +1195,16 @@ def test_a_transaction_that_is_rolled_back_changes_nothing(up):
             assert everything() == before, sql
 
 
+def test_a_transaction_whose_connection_ends_without_a_commit_leaves_nothing(up):
+    cluster = up(SMALL)
+    connection = postgres(cluster)
+    connection.execute("BEGIN; CREATE TABLE kept AS SELECT 1 AS n; COMMIT")
+    connection.execute("BEGIN; CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT * FROM t")
+    connection.close()
+    eventually(lambda: column(cluster, "SHOW TABLES") == ["kept"], 20)
+    assert cluster.sql("SHOW VIEWS") == []
+
+
 def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up):
     cluster = up(SMALL)
     with postgres(cluster) as connection:

@@ -91,7 +91,7 @@ impl Postgres {
             held: visitor.hold(),
         };
         let ended = conversation.hold(visitor).await;
-        _ = conversation.session.abandon_batch().await;
+        _ = conversation.session.roll_back().await;
         ended
     }
 }

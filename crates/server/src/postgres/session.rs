@@ -170,13 +170,13 @@ impl Session {
         }
     }
 
-    /// When a statement has failed, or the client has gone. Fails if anything stays.
+    /// When a statement has failed. Fails if anything stays.
     pub async fn abandon_batch(&mut self) -> Result<()> {
         if self.in_transaction() { Ok(()) } else { self.roll_back().await }
     }
 
     /// It is a task of its own, so that neither a cancel nor a lost connection leaves it half done.
-    async fn roll_back(&mut self) -> Result<()> {
+    pub async fn roll_back(&mut self) -> Result<()> {
         if let Some(settings) = self.transaction.settings.take() {
             self.settings = settings;
         }

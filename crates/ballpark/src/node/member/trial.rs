@@ -17,6 +17,8 @@ use super::ETCD_FLAGS;
 
 /// What etcd logs once it has read its files.
 const HAS_STARTED: &str = "now serving";
+/// It ends with this before it reads them, on a file system that has no sockets. That says nothing against them.
+const HAS_NO_SOCKET: &str = "listen unix";
 /// One that is still running by then is given the benefit of the doubt.
 const FAILS_WITHIN: Duration = Duration::from_secs(5);
 /// Sockets in the member's folder. etcd wants their names to have a port.
@@ -41,7 +43,7 @@ pub async fn can_start(program: &Path, data_dir: &Path, etcd_dir: &Path) -> Resu
     let mut complaint = None;
     let starts = async {
         while let Ok(Some(line)) = lines.next_line().await {
-            if line.contains(HAS_STARTED) {
+            if line.contains(HAS_STARTED) || line.contains(HAS_NO_SOCKET) {
                 return true;
             }
             if ["panic", "fatal"].iter().any(|word| line.contains(word)) {
