@@ -653,6 +653,26 @@ def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_a
     assert eventually(lambda: count_or_none(cluster), 30) == 1005
 
 
+def test_a_lost_catalog_is_not_made_again_on_the_word_of_one_worker_that_was_down_while_another_joined(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("worker-0")
+    cluster.manage("add")
+    cluster.load("t", ids(1000, 1005))
+    cluster.manage("down")
+    shutil.rmtree(cluster.dir / "catalog")
+    # The second time, the coordinator finds the catalog filled.
+    for _ in range(2):
+        cluster.manage("down")
+        shutil.rmtree(data_dir(cluster, "coordinator-0"))
+        for name in ("coordinator-0", "worker-0"):
+            cluster.start(name)
+        eventually(lambda: "until more workers answer" in cluster.log("coordinator-0").rsplit('"starting"', 1)[1], 20)
+        assert count_or_none(cluster) is None
+    cluster.manage("up")
+    assert count(cluster) == 1005
+
+
 def test_D14_a_worker_whose_folder_is_a_copy_vouches_again_once_it_has_been_in_a_serving_cluster(up):
     cluster = up()
     cluster.load("t", ids(0, 1000))

@@ -329,12 +329,12 @@ def test_L13_a_pattern_follows_only_its_own_files(up, is_expanded):
 
     def sync(**options):
         sources = file.parent.glob("new-*.parquet") if is_expanded else [file.parent / "new-*.parquet"]
-        cluster.run("sync", "t", *sources, "--follow-deletions", **options)
+        return cluster.run("sync", "t", *sources, "--follow-deletions", **options)
 
     sync()
     file.unlink()
     # Once the shell has expanded the pattern, nothing tells its lost file from a backfill that was removed.
-    sync(check=not is_expanded)
+    assert (sync(check=False).returncode != 0) == is_expanded
     assert count(cluster) == (20 if is_expanded else 10)
     cluster.run("sync", "t", file.parent / "new-*.parquet", "--follow-deletions")
     assert count(cluster) == 10

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::hearing::{Hearing, Word};
-use super::marks::{ForgetMarks, Marks};
+use super::marks::{ForgetMarks, Marks, NOTE_WITHIN};
 use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
 use crate::coordinator::patiently;
@@ -277,7 +277,9 @@ impl Coordinator {
                 Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
                     lacking(version, &hearing, &snapshot)
                 }
-                Ok(Ok(snapshot)) => match hearing.patience(&snapshot) {
+                Ok(Ok(snapshot)) => match hearing
+                    .patience(&snapshot, self.doubts.lost_number.load(Relaxed) > snapshot.version)
+                {
                     Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
                     _ => too_few_heard(&hearing, &snapshot),
                 },
@@ -426,8 +428,12 @@ impl Coordinator {
                         versions,
                         "the catalog was rolled back, and catches up"
                     );
-                    self.doubts.lost_number.fetch_max(excerpt.end() + SKIPPED_AFTER_A_LOSS, Relaxed);
+                    let shown = excerpt.end() + SKIPPED_AFTER_A_LOSS;
+                    self.doubts.lost_number.fetch_max(shown, Relaxed);
                     self.doubt_if_behind();
+                    // So a coordinator that starts later, and finds the log filled, knows of the loss too.
+                    let marks = Marks { cluster: self.catalog.cluster(), shown, ..Marks::default() };
+                    let _ = timeout(NOTE_WITHIN, self.order(worker, marks)).await;
                 }
                 // A log that has given way may not have been read since.
                 Err(_) if self.catalog.unconfirmed().await?.version > known => continue,

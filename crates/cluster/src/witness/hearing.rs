@@ -4,6 +4,9 @@
 //! but one have answered. With more down it cannot be, though every partition may have a copy in reach: a healthy
 //! catalog then looks just like one that has lost what only those hosts know.
 //!
+//! A worker that was down while others joined does not know of them. So a log that is known to have lost entries is not
+//! believed on the word of one host, though it lists only one more.
+//!
 //! Even then it gives the last host a moment. A worker's disk may be as old as the catalog's, as when they share
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 
@@ -68,14 +71,17 @@ impl Hearing {
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
-    pub fn patience(&self, snapshot: &Snapshot) -> Option<Duration> {
+    pub fn patience(&self, snapshot: &Snapshot, has_lost_entries: bool) -> Option<Duration> {
         let unheard = self.unheard(snapshot);
         if unheard.is_empty() {
             return Some(Duration::ZERO);
         }
         let hosts: HashSet<_> =
             unheard.into_iter().chain(self.forgetful(snapshot)).map(|it| &it.host).collect();
-        (hosts.len() < snapshot.hosts_needed()).then_some(PATIENCE)
+        let staying = snapshot.workers.values().filter(|it| !it.retiring);
+        let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !hosts.contains(host)).collect();
+        let is_enough = hosts.len() < snapshot.hosts_needed() && (heard.len() > 1 || !has_lost_entries);
+        is_enough.then_some(PATIENCE)
     }
 }
 
@@ -105,7 +111,7 @@ mod tests {
             for (worker, &has_mirror) in workers.iter().zip(mirrors) {
                 hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror, is_copy: false });
             }
-            hearing.patience(&snapshot)
+            hearing.patience(&snapshot, true)
         };
         assert_eq!(patience(&[]), None);
         assert_eq!(patience(&[true]), None);

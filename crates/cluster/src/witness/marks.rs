@@ -36,7 +36,7 @@ const FILE: &str = "catalog-marks";
 /// Telling every worker would take a thousand syncs for each load.
 const HOSTS_TOLD: usize = 7;
 /// A worker whose disk is slow holds up an acknowledgment for no longer.
-const NOTE_WITHIN: Duration = Duration::from_millis(500);
+pub(super) const NOTE_WITHIN: Duration = Duration::from_millis(500);
 /// A reader asks one worker more than it waits for, so that a slow one costs nothing.
 const RECALLED_FROM: usize = 2;
 const RECALL_WITHIN: Duration = Duration::from_millis(200);
@@ -170,7 +170,10 @@ impl Request for ToWorker<ForgetMarks> {
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router
         .call(with(node, |node, request: ToWorker<Marks>| async move {
-            node.marks.bring_up_to(request.if_for(&node)?);
+            match request.if_for(&node)? {
+                news @ Marks { acknowledged: 0, .. } => node.marks.raise(news),
+                news => node.marks.bring_up_to(news),
+            }
             node.marks.write().await;
             Ok(())
         }))

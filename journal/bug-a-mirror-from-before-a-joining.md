@@ -1,0 +1,20 @@
+# A lost catalog was made again from one worker that had been down while another joined
+
+**How it showed.** Of two workers one died, a third was added, and a load was acknowledged. Later the catalog was lost, and the first worker was the first to
+come back. Answers lacked the load, and when the others came the catalog had forked.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A joining is handed over only to the workers that are up. That one's mirror listed two hosts, so it alone was all hosts but one.
+
+**Fix.** A log that is known to have lost entries needs the word of two hosts, or of every worker. The worker that it caught up from notes the loss in its
+marks, so a coordinator that starts later knows of it too.
+
+A catalog that is rolled back, with every coordinator's folder, to just what that worker has shows no loss. That is [D14](bug-d14-a-witness-rolled-back.md)
+again: nothing that is up differs from a restart with one host down. Nor are two hosts enough if both were down while others joined.
+
+**Test.** `test_a_lost_catalog_is_not_made_again_*` in tests/defects/test_catalog.py.
+
+**Cost.** A cluster of two hosts that loses its catalog while one is down waits for that one, for an empty worker of its name, or for `--trust-catalog`.
+
+**Who tried to break it.** Nobody yet.
