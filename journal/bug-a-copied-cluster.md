@@ -16,3 +16,6 @@ copy has its original's keys and addresses, so it is first started only while th
 **Who tried to break it.** A tester who did not write it moved clusters of both catalogs, which kept their rows, and a copy beside its running original was
 refused. But a copy that had been in use under an earlier release went back to the day of the copy at the upgrade, and a copy whose original had been renamed
 started beside it and stopped its answers.
+
+Now a copy from an earlier release waits for the operator's word, unless neither has been started since. Any folder that is in a new place asks whether its old
+ports answer to its keys, and takes new ones, so a move changes the URLs too. `test_a_copy_from_an_earlier_release_*` and the case `[moved]` show both.

@@ -16,3 +16,5 @@ If they differ, the command fails, and names both ways on.
 
 **Who tried to break it.** A tester who did not write it changed the files' mode after an interruption, and made a load of 12,000 files on etcd. Both went in
 once. With `--replace-where`, the rows outside the range went in twice.
+
+Such a load is now compared too, whatever has changed, and the test has that case.

@@ -14,3 +14,5 @@
 
 **Who tried to break it.** A tester who did not write it ran five sets of flags twice, and each gave the same rows both times. But with `--merge-schema` and a
 table whose other columns had names, a second run put its values in new columns `column0` and `column1`.
+
+The numbers are now kept only for the fields that are renamed, or if all the table's columns come from numbers. The test has that case.

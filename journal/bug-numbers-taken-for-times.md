@@ -17,3 +17,5 @@ sent as the times that they are.
 
 **Who tried to break it.** A tester who did not write it loaded 30 pairs of a Parquet column and a named type, before and after the fix. No number became a
 wrong date or time. A column of nothing but NULLs could no longer be named BOOLEAN. Python was not tried.
+
+The column of NULLs is mended, and in the test.

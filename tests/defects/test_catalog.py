@@ -441,17 +441,17 @@ def forget_folder(folder):
     (folder / "cluster.json").write_text(json.dumps(described))
 
 
-@pytest.mark.parametrize("made_by", ["this_release", "an_earlier_one"])
-def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, made_by):
+@pytest.mark.parametrize("original", ["in_place", "moved"])
+def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, original):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
-    if made_by == "an_earlier_one":
-        forget_folder(cluster.dir)
     trial = copy.copy(cluster)
     trial.dir = shutil.copytree(cluster.dir, cluster.folder / "trial")
     try:
         cluster.manage("up")
+        if original == "moved":
+            cluster.dir = cluster.dir.rename(cluster.folder / "elsewhere")
         with pytest.raises(AssertionError, match="is a copy of"):
             trial.manage("up")
         cluster.manage("down")
@@ -462,6 +462,33 @@ def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, made_by):
         assert (count(cluster), count(trial)) == (1005, 10)
     finally:
         trial.manage("down")
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_copy_from_an_earlier_release_is_not_taken_back_to_the_day_that_it_was_made(up, has_run):
+    """Such a release ran the copy on the original's data."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    forget_folder(cluster.dir)
+    original, cluster.dir = cluster.dir, shutil.copytree(cluster.dir, cluster.folder / "trial")
+
+    def say_that_it_is_in_place():
+        described = json.loads((cluster.dir / "cluster.json").read_text())
+        (cluster.dir / "cluster.json").write_text(json.dumps(described | {"dir": str(cluster.dir)}))
+
+    if has_run:
+        say_that_it_is_in_place()
+        cluster.manage("up")
+        cluster.load("t", ids(1000, 1005))
+        cluster.manage("down")
+        forget_folder(cluster.dir)
+        with pytest.raises(AssertionError, match="its newest data is there"):
+            cluster.manage("up")
+        say_that_it_is_in_place()
+    cluster.manage("up")
+    assert data_dir(cluster, "worker-0").is_relative_to(original) == has_run
+    assert count(cluster) == (1005 if has_run else 1000)
 
 
 @pytest.mark.parametrize("catalog, made_by", [("embedded", "an_earlier_one"), ("etcd", "this_release")])

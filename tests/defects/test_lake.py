@@ -1263,6 +1263,9 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_once_there_is_a_table(
     cluster.sql("CREATE TABLE named (a BIGINT, b BIGINT)")
     cluster.run("load", "named", file, "--header", "no", "--skip", "column2")
     assert cluster.sql("SELECT * FROM named") == [[1, 2]]
+    for _ in range(2):
+        cluster.run("load", "named", file, "--header", "no", "--rename", "column2=c", "--merge-schema")
+    assert cluster.sql("SELECT * FROM named WHERE c = 3") == [[1, 2, 3]] * 2
 
 
 def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
@@ -1281,6 +1284,7 @@ def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
         cluster.duckdb.execute(f"COPY (SELECT {value} AS a) TO '{file}'")
         stored.append(column(cluster, f"SELECT a FROM t{n}") if accepts(cluster, "load", f"t{n}", file, *flags.split()) else None)
     assert stored == [wanted and [wanted] for *_, wanted in cases]
+    cluster.run("load", "nulls", write(file, pa.table({"a": pa.nulls(1)})), "--type", "a=BOOLEAN")
 
 
 def test_python_cuts_no_time_and_stores_no_period_as_a_number(up):

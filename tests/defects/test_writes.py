@@ -139,10 +139,11 @@ def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(u
     assert tables(cluster) == {"t": 300_005}
 
 
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10"]])
 @pytest.mark.parametrize("since", ["written again", "merged", "merged with more"])
-def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_count_twice(up, since):
+def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_count_twice(up, since, flags):
     cluster = up("--workers 2")
-    command = ("load", "t", *two_parts(cluster))
+    command = ("load", "t", *two_parts(cluster), *flags)
     with held(cluster, *command, at=publishing) as (_, release):
         release(reply=False)
     for file in (cluster.folder / "source").iterdir():

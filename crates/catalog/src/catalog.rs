@@ -365,7 +365,8 @@ impl Catalog {
                 let pin = history.next_entry(pin);
                 self.contend(version, pin.nonce, &signed(&encode(&pin)?)?).await?;
             } else if self.contend(version, entry.nonce, &signed(&record)?).await? {
-                return self.at(version).await;
+                // A checkpoint may have passed it since. Any other error would be taken to mean that it is not in.
+                return self.at(version).await.map_err(|error| outcome_unknown(&error.message));
             }
         }
     }

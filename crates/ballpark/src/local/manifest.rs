@@ -36,9 +36,18 @@ pub struct Manifest {
     /// Written so that a folder can tell that it has been moved or copied.
     #[serde(default)]
     pub dir: PathBuf,
-    /// The cluster that this is a copy of, until it is first started.
+    /// Set until it is first started here.
     #[serde(skip)]
-    pub original: Option<Box<Self>>,
+    pub moved: Option<Move>,
+}
+
+/// Of a folder that has been moved or copied.
+pub struct Move {
+    pub from: PathBuf,
+    /// The cluster that is still there.
+    pub original: Option<Box<Manifest>>,
+    /// An earlier release may have started this copy, and would have kept its rows in the original's folder.
+    pub may_have_run: bool,
 }
 
 /// In the order in which they are needed.
@@ -115,9 +124,16 @@ impl Manifest {
             }
         }
         let identity = |dir: &Path| fs::metadata(dir).ok().map(|it| (it.dev(), it.ino()));
-        let original = Self::as_written(&former).ok().filter(|it| it.token == cluster.token);
-        let original = original.filter(|_| identity(&former) != identity(&dir));
-        Ok(Self { dir, original: original.map(|it| Box::new(Self { dir: former, ..it })), ..cluster })
+        let moved = (identity(&former) != identity(&dir)).then(|| {
+            let original = Self::as_written(&former).ok().filter(|it| it.token == cluster.token);
+            let pids = |of: &Self| of.nodes.iter().map(|node| node.pid).collect::<Vec<_>>();
+            let may_have_run = cluster.dir.as_os_str().is_empty()
+                && former.exists()
+                && original.as_ref().map(pids) != Some(pids(&cluster));
+            let original = original.map(|it| Box::new(Self { dir: former.clone(), ..it }));
+            Move { from: former, original, may_have_run }
+        });
+        Ok(Self { dir, moved, ..cluster })
     }
 
     /// Earlier releases did not write it. Their nodes' folders show it, unless an operator has put those elsewhere.

@@ -16,13 +16,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use futures::future::try_join_all;
+use ballpark_transport::{Credentials, Peers};
+use futures::future::{join_all, try_join_all};
+use serde_json::json;
 use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::node::{CredentialsCommand, Layout};
 pub use embedded::Embedded;
-use manifest::{Manifest, Node, Role};
+use manifest::{Manifest, Move, Node, Role};
 use ports::Claims;
 
 /// For a whole cluster to serve, on a busy machine.
@@ -198,8 +200,7 @@ impl Up {
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
         let copies = self.copies;
-        let mut cluster =
-            Manifest { urls: vec![], token, tokens, copies, nodes: vec![], dir, original: None };
+        let mut cluster = Manifest { urls: vec![], token, tokens, copies, nodes: vec![], dir, moved: None };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
@@ -280,8 +281,8 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
 async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
     let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
     let mut claims = Claims::new(&cluster.dir, ports.collect());
-    if let Some(original) = cluster.original.take() {
-        part_from(&original, cluster, &mut claims)?;
+    if let Some(moved) = cluster.moved.take() {
+        settle_in(moved, cluster, &mut claims).await?;
     }
     for &node in nodes {
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
@@ -315,19 +316,40 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
     try_join_all(children.into_iter().map(ready)).await.map(drop)
 }
 
-/// A copy has its original's keys, and its catalog has that one's addresses. Their nodes must never meet.
-fn part_from(original: &Manifest, copy: &mut Manifest, claims: &mut Claims) -> Result<()> {
+/// A copy has its original's keys, and its catalog has that one's addresses. Their nodes must never meet. One that seems only to
+/// have been moved may be a copy too, or have one.
+async fn settle_in(
+    Move { from, original, may_have_run }: Move,
+    copy: &mut Manifest,
+    claims: &mut Claims,
+) -> Result<()> {
     let refuse = |why: String| {
-        let message = format!("{} is a copy of {}, {why}", copy.dir.display(), original.dir.display());
+        let message =
+            format!("{} is a copy of {}, or was moved from there, {why}", copy.dir.display(), from.display());
         Err(Error::user("copied_cluster", message))
     };
-    if original.nodes.iter().any(|node| process::is_running(original, node)) {
-        return refuse("which must be down when the copy is first started".into());
+    if may_have_run {
+        let (here, there) = (json!(copy.dir), json!(from));
+        return refuse(format!(
+            "and if an earlier release has started it here, its newest data is there; add to cluster.json \"dir\": {here} \
+             to go on with the data there, or \"dir\": {there} to use the data here"
+        ));
+    }
+    let peers = Peers::new(&Credentials::load(copy.credentials())?);
+    let answers =
+        copy.nodes.iter().filter(|node| node.role != Role::Catalog).map(async |node| {
+            matches!(timeout(DEATH_TAKES / 5, peers.ping(&node.address())).await, Ok(Ok(())))
+        });
+    let originals = || original.iter().flat_map(|its| its.nodes.iter().map(move |node| (its, node)));
+    if join_all(answers).await.contains(&true)
+        || originals().any(|(its, node)| process::is_running(its, node))
+    {
+        return refuse("and the nodes that were started there must be down at its first start".into());
     }
     let place = |node: &Node| fs::canonicalize(&node.data_dir).ok();
-    let taken: HashSet<_> = original.nodes.iter().filter_map(place).collect();
-    let is_shared = |node: &&Node| place(node).is_some_and(|place| taken.contains(&place));
-    if let Some(node) = copy.nodes.iter().find(is_shared) {
+    let taken: HashSet<_> = originals().filter_map(|(_, node)| place(node)).collect();
+    if let Some(node) = copy.nodes.iter().find(|node| place(node).is_some_and(|place| taken.contains(&place)))
+    {
         return refuse(format!(
             "and would share the data of {}; copy that too, and edit cluster.json",
             node.name

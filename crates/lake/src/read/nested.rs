@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder, UInt32Array, make_array, new_empty_array,
+    new_null_array,
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
@@ -145,6 +146,9 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
         cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
     };
     let to = &column.data_type;
+    if values.data_type().is_null() {
+        return Ok(new_null_array(to, values.len()));
+    }
     // A cast would take a number for days or microseconds since 1970. It is read as it would be in CSV.
     let is_spelled = values.data_type().is_numeric() && to.is_temporal();
     if values.data_type().is_string() || values.data_type().is_binary() || is_spelled {

@@ -136,17 +136,20 @@ pub fn survey(
 
 /// Fields with no header take the table's columns in order, unless the flags pick them by number, as when they made it.
 fn field_names(table: &[Column], options: &Options) -> Vec<String> {
-    let names = table.iter().map(|column| column.name.clone()).collect_vec();
-    let is_displaced = |named: &String| {
-        let number = named.to_lowercase().strip_prefix("column").and_then(|it| it.parse::<usize>().ok());
-        number.is_some_and(|number| find(names.iter(), named) != Some(number).filter(|&at| at < names.len()))
+    let number = |name: &str| name.to_lowercase().strip_prefix("column")?.parse::<usize>().ok();
+    let source = |name: &String| options.rename.iter().find(|(_, new)| new == name).map(|(old, _)| old);
+    let name = |(at, column): (usize, &Column)| {
+        source(&column.name).filter(|old| number(old) == Some(at)).unwrap_or(&column.name).clone()
     };
-    let renamed = options.rename.iter().map(|(old, _)| old);
-    if options.columns.iter().chain(&options.skip).chain(renamed).any(is_displaced) {
-        Vec::new()
-    } else {
-        names
-    }
+    let names = table.iter().enumerate().map(name).collect_vec();
+    let is_displaced = |named: &String| {
+        number(named)
+            .is_some_and(|number| find(names.iter(), named) != Some(number).filter(|&at| at < names.len()))
+    };
+    let mut named =
+        options.columns.iter().chain(&options.skip).chain(options.rename.iter().map(|(old, _)| old));
+    let is_numbered = |column: &Column| number(source(&column.name).unwrap_or(&column.name)).is_some();
+    if named.any(is_displaced) && table.iter().all(is_numbered) { Vec::new() } else { names }
 }
 
 /// Spread evenly, with the first and the last, since a source's columns change over time.

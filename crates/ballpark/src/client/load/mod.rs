@@ -146,12 +146,12 @@ impl Job<'_> {
                 return self.drop_note().await;
             }
             // The rows of a file that has been written again, or merged into another, may be in already. Only they can tell.
-            is_compared = self.replacing.is_none()
-                && (self.files.iter().any(|file| is_new(file) && loaded.contains_key(file.name()))
-                    || its.files.keys().any(|name| loaded.contains_key(name) && !listed.contains_key(name)));
+            // A replacement cannot take only some files, and would bring its rows outside the range a second time.
+            is_compared = self.replacing.is_some()
+                || self.files.iter().any(|file| is_new(file) && loaded.contains_key(file.name()))
+                || its.files.keys().any(|name| loaded.contains_key(name) && !listed.contains_key(name));
             if !is_compared {
-                // A replacement takes all its files, since it deletes what they brought before.
-                self.files.retain(|file| self.replacing.is_some() || is_new(file));
+                self.files.retain(is_new);
                 // The note stays, so that this run too can be interrupted.
                 id = None;
             }
