@@ -22,7 +22,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::client::Client;
-use crate::node::{CredentialsCommand, Layout};
+use crate::node::{CredentialsCommand, Layout, answers_with_quorum, catalog_access};
 pub use embedded::Embedded;
 use manifest::{Manifest, Move, Node, Role};
 use ports::Claims;
@@ -40,6 +40,9 @@ const CLIENTS_MOVE_WITHIN: Duration = Duration::from_secs(1);
 const DEATH_TAKES: Duration = Duration::from_secs(5);
 /// For one that was just asked to stop, unless it has long queries to finish.
 const STOP_WITHIN: Duration = Duration::from_secs(30);
+
+/// For the catalog's members, which may be electing a leader.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 /// So many workers to a core are started with `--crowded`.
 const CROWDED: usize = 4;
@@ -249,8 +252,10 @@ fn lacks_others(cluster: &Manifest, node: usize) -> bool {
     }
     let hosts: HashSet<_> = stopped(Role::Worker).map(|worker| &worker.host).collect();
     let (members, coordinators) = (stopped(Role::Catalog).count(), stopped(Role::Coordinator).count());
-    let lacks_workers =
-        hosts.len() > 1 || stopped(Role::Worker).count() == cluster.with_role(Role::Worker).count();
+    let has_second_copy = cluster.copies > 1
+        && cluster.with_role(Role::Worker).map(|it| &it.host).collect::<HashSet<_>>().len() > 1;
+    let lacks_workers = hosts.len() > usize::from(has_second_copy)
+        || stopped(Role::Worker).count() == cluster.with_role(Role::Worker).count();
     members > 1
         || coordinators == cluster.with_role(Role::Coordinator).count()
         || lacks_workers
@@ -404,11 +409,29 @@ async fn restart(dir: &Path) -> Result<()> {
     {
         // Another may have died since.
         require_others(&cluster, at)?;
+        if node.role == Role::Catalog {
+            require_members(&cluster).await?;
+        }
         process::drain(&cluster, node).await?;
         start(dir, &node.name, UP_WITHIN).await?;
         eprintln!("{} is back.", node.name);
         if node.role == Role::Coordinator {
             tokio::time::sleep(CLIENTS_MOVE_WITHIN).await;
+        }
+    }
+    Ok(())
+}
+
+/// One that runs may yet be hung, and the catalog would then have no quorum without another.
+async fn require_members(cluster: &Manifest) -> Result<()> {
+    let (access, began) = (catalog_access(&cluster.credentials(), Vec::new())?, Instant::now());
+    for member in cluster.with_role(Role::Catalog) {
+        while !answers_with_quorum(&access, &member.address()).await {
+            if began.elapsed() > ANSWER_WITHIN {
+                let message = format!("{} does not answer, so no other member can be restarted", member.name);
+                return Err(Error::transient("nodes_stopped", message));
+            }
+            tokio::time::sleep(FAIL_WITHIN).await;
         }
     }
     Ok(())

@@ -1,0 +1,15 @@
+# `cluster restart` still took a serving cluster down
+
+**How it showed.** It did if a catalog member was hung and not dead, or if a worker was down in a cluster with one copy or one host.
+
+**Found by.** A tester of the fixes to the operator's tools.
+
+**Cause.** A node counted as present if its process ran, and one host could always be down.
+
+**Fix.** Every member must answer before one is restarted. With no second copy, no worker may be down.
+
+**Test.** `test_a_restart_takes_down_no_cluster_*` in tests/defects/test_catalog.py.
+
+**Cost.** One read of each member before each is restarted.
+
+**Who tried to break it.** Nobody yet.
