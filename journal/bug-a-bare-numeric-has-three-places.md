@@ -13,4 +13,5 @@ open: rounding to two places or fewer rounds to three first, and `ROUND(x::NUMER
 
 **Cost.** Ibis cannot round to over three places, or take `log2`, a logarithm to a base or the remainder of floats. The second test is expected to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran 37 expressions of Ibis before and after. The refusal also stops some that lost no place (`%` of a decimal, `log2`
+of an integer), and a stored view with `ROUND(d::NUMERIC, 4)` could not be read after an upgrade. A parameter cast to a bare NUMERIC still has three places.

@@ -13,4 +13,5 @@ such a cast.
 
 **Cost.** Those refusals.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester found that a computed constant still passes: `LAG(x, NULL + 1)`, `NTH_VALUE(x, -(1))` and `STRING_AGG` by
+`NULLIF('a', 'a')` differed from DuckDB. Plain casts were refused or right.

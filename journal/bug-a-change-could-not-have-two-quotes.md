@@ -12,4 +12,5 @@
 
 **Cost.** It is still refused beside syntax that only DuckDB has, such as `//`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester put 14 texts with quotes, backslashes and control letters through INSERT, UPDATE and a view. Each came back as it was
+sent.

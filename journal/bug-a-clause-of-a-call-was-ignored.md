@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester tried about 40 placings of such clauses against DuckDB. None was ignored, but for `WITHIN GROUP` on `abs`, `FILTER`
+on `GROUPING` and `DISTINCT` in `FIRST_VALUE`, which DuckDB rejects. `LAST_VALUE(1 + abs(x) IGNORE NULLS)` is refused unless its argument is in parentheses.

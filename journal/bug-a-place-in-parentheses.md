@@ -13,4 +13,5 @@ anywhere but after IN is a NULL.
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ordered by places and names in parentheses, in unions, subqueries and windows and by a parameter, and put empty lists
+in seven places. No answer was wrong.

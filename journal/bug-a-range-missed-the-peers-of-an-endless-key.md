@@ -15,4 +15,5 @@ and its count each drew their own numbers.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran such frames in both directions over infinite, NaN and huge keys, on up to 1.2 million rows. The answers were
+DuckDB's.

@@ -13,4 +13,5 @@ one.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester compared durations with about 30 spellings, in filters, lists, joins and parameters. Each gave DuckDB's answer or was
+refused, as `'00:30'` and `INTERVAL '01:30:00'` are.

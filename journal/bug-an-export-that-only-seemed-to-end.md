@@ -13,4 +13,5 @@ for its last line.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester cut an export at six places behind a server of HTTP/1.0. Five were refused and kept the old file. One that was cut
+exactly after a stored text `PAR1` passed for whole.

@@ -12,4 +12,5 @@
 
 **Cost.** An admin who has a limit must lift it for a long correction. What one had built is left to the sweep.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran 353 UPDATEs and DELETEs beside INSERTs, with the timeout kept close to their duration. The 151 that timed out
+changed nothing, and each of the others took effect once.

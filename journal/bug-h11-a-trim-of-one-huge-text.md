@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester trimmed long texts by long, empty and NULL ones, with letters of several bytes. The lengths were DuckDB's. The cancel
+was not tried again.

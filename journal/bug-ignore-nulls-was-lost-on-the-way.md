@@ -12,4 +12,6 @@
 
 **Cost.** Such a query has the cores and the disk of one node.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran about 50 such windows against DuckDB, on up to 1.2 million rows. Only `LAG(x, 0, 9 IGNORE NULLS)` was wrong. But
+some take time quadratic in their partition, as they did before, and went on after a cancel: `LEAD` over a long run of NULLs, and frames that end at `UNBOUNDED
+FOLLOWING`.

@@ -14,4 +14,5 @@ text only beside a number.
 
 **Cost.** Those refusals.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran 13 recursive queries over times, and texts in VALUES, `date_diff` and the default of `LAG`. The answers were
+DuckDB's.

@@ -12,4 +12,5 @@
 
 **Cost.** `\w` is now of ASCII too, as in DuckDB; `\pL` is a letter of any alphabet. The tests that need a pattern that is dear to compile use that. The shortcut is given up. A projection that stores the result of such a pattern keeps its old values until it is built again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran 783 random patterns over 15 texts each. Five differed from DuckDB, all for `\B`, which RE2 also finds between the
+bytes of `é`. 38 were refused, as they had been before.

@@ -20,4 +20,5 @@ in the catalog, and refusing both would refuse right answers. And a plan does no
 
 **Cost.** Such a remainder has a double's error, as in DuckDB: `SUM(id) % 0.1` may be 0.0999. The last two tests are expected to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran about 70 queries with EXCEPT, INTERSECT, tuples and `ANY(ARRAY)` over unlike types. One was wrong: an EXCEPT of
+BIGINTs beyond 2^53 and a DOUBLE kept rows that the conversion had made equal.

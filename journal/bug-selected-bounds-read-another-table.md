@@ -13,4 +13,5 @@ came back as a double, with no notice.
 
 **Cost.** A column there that has the name of an earlier CTE may be refused too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran 13 such queries before and after. One that worked is now refused, since an earlier CTE has the name of a column
+that the subquery sums. A sum of integers is a decimal there, so `//` keeps its fraction, as it did before.

@@ -14,4 +14,5 @@ DataFusion's spills are checked block by block as they are read (`exact/node/che
 **Cost.** A hash of each spilled byte as it is written and as it is read, and a hash and a copy of each parcel that is opened. A parcel is some 9 bytes longer in the node protocol. A coordinator reads a large answer back once more.
 Damage to those rows of a coordinator after that check, while it uses or sends them, is not seen, and has a marked test. Every way out reads them as plain memory, and there was no time to give each a check.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester ran sorts, windows, a grouping and a full join of 1.5 million rows with 32 MiB of `--exact-memory`. The answers were
+DuckDB's, and no node reported damage. No further damage was tried.

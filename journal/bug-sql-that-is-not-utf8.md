@@ -12,4 +12,4 @@
 
 **Cost.** Such a script must be converted. `client_encoding` still has no effect.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester sent Latin-1 in a query and in a parameter. Both were refused, the connection went on, and a real U+FFFD was taken.

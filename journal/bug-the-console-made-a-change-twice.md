@@ -14,4 +14,5 @@ once (`query/nonces.rs`). The repeat is refused as `outcome_unknown`.
 **Cost.** One more request for each change in the console, and a new method between coordinators. A change is refused if that coordinator is lost between the
 two.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester sent each of 40 nonces four times at once, through two coordinators and without a browser. Each let exactly one
+INSERT through, and a query could still be resumed with its nonce.

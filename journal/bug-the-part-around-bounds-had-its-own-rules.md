@@ -12,4 +12,5 @@
 
 **Cost.** It may sort rows that are in order already.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester put ROLLUP, DISTINCT, a window, a union and ORDER BY with LIMIT around a subquery's bounds. The rows were those of
+the build before.

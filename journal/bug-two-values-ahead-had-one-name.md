@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester selected and ordered by the same `COALESCE` of a correlated value, and got DuckDB's rows.

@@ -12,4 +12,5 @@
 
 **Cost.** Those are refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second tester compared, matched and counted tuples that hold dates, timestamps and durations. Each gave DuckDB's answer or was
+refused.
