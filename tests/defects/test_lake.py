@@ -1233,6 +1233,33 @@ def test_a_rollback_drops_no_table_that_somebody_else_has_made(up):
             assert ([f"t{turn}"] in [row[:1] for row in cluster.sql("SHOW TABLES")]) == is_made
 
 
+@pytest.mark.parametrize("words", ["VIEW IF NOT EXISTS", "OR REPLACE VIEW"])
+def test_a_rollback_drops_no_view_that_somebody_else_has_made(up, words):
+    """It is a race, so there are many tries."""
+    cluster = up(SMALL)
+    with postgres(cluster) as first, ThreadPoolExecutor(1) as pool:
+        for turn in range(150):
+            first.execute("BEGIN")
+            theirs = pool.submit(cluster.last, f"CREATE VIEW v{turn} AS SELECT 1 AS n")
+            time.sleep(turn % 10 / 2000)
+            with contextlib.suppress(psycopg.Error):
+                first.execute(f"CREATE {words} v{turn} AS SELECT 1 AS n")
+            is_made = not theirs.exception() and theirs.result()["state"] == "exact"
+            with contextlib.suppress(psycopg.Error):
+                first.execute("ROLLBACK")
+            assert (f"v{turn}" in [row[0] for row in cluster.sql("SHOW VIEWS")]) == is_made
+
+
+def test_a_rollback_drops_no_view_that_somebody_else_has_made_again_alike(up):
+    cluster = up(SMALL)
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN; CREATE VIEW v AS SELECT 1 AS n")
+        cluster.sql("CREATE OR REPLACE VIEW v AS SELECT 1 AS n")
+        with pytest.raises(psycopg.Error, match="not rolled back"):
+            connection.execute("ROLLBACK")
+    assert cluster.sql("SELECT * FROM v") == [[1]]
+
+
 def test_a_batch_that_is_cancelled_once_its_table_or_view_is_made_leaves_neither(up):
     """One worker cannot write its mirror, so each statement is committed and then waits to be safe."""
     cluster = up("--workers 2 --layout fixed")

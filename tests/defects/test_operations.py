@@ -15,7 +15,8 @@ from pathlib import Path
 import pyarrow
 import pytest
 from harness import BINARY, Cluster, Refused, eventually
-from test_durability import count, ids, status
+from test_durability import copies_by_segment, count, destroy, held, ids, parquet, publishing, status
+from test_liveness import cut  # noqa: F401
 
 LIBRARY_ROOTS = (Path(__file__).parents[2] / ".tools/debian", Path("/"))
 RECENT = "SELECT 0 AS id, current_date - range::INT AS day FROM range(100)"
@@ -147,7 +148,7 @@ def test_a_cluster_whose_one_disk_is_full_restarts_and_drops_a_table_to_free_it(
     done = subprocess.run(
         [*alone, sys.executable, "-c", script],
         cwd=Path(__file__).parent,
-        env={**os.environ, "BALLPARK_BINARY": BINARY},
+        env={**os.environ, "BALLPARK_BINARY": BINARY, "PYTHONPATH": os.pathsep.join(sys.path)},
         capture_output=True,
         text=True,
         timeout=240,
@@ -247,3 +248,30 @@ def test_piped_backfills_of_different_days_run_side_by_side(up):
         list(pool.map(backfill, range(20)))
     assert cluster.sql("SELECT COUNT(*), COUNT(DISTINCT day) FROM t") == [[20, 20]]
     assert [table["name"] for table in status(cluster)["tables"]] == ["t"]
+
+
+def test_status_counts_the_files_of_the_history_that_a_dead_worker_leaves_short(up):
+    cluster = up("--workers 5 --copies 2 --layout fixed")
+    cluster.load("t", ids(0, 600_000), "--shard-key id")
+    replaced = copies_by_segment(cluster)
+    cluster.sql("DELETE FROM t")
+    destroy(cluster, min(set().union(*replaced.values())))
+    eventually(lambda: (status(cluster)["upkeep"] or {}).get("short_segments"), 20)
+
+
+@pytest.mark.apart
+def test_a_replacement_and_an_undo_are_sent_away_by_a_coordinator_that_is_cut_off(cut, up):  # noqa: F811
+    cluster = up("--workers 2 --coordinators 2 --layout fixed")
+    cluster.load("t", ids(0, 1000))
+    cluster.load("t", ids(0, 1), "--replace-where id<10 --load-id earlier")
+    file = parquet(cluster, "new.parquet", ids(10, 15))
+    with held(cluster, "load", "t", file, "--replace-where", "id BETWEEN 10 AND 19", at=publishing) as (load, release):
+        cut(cluster, ["coordinator-0"], ["worker-0", "worker-1"])
+        with pytest.raises(Refused, match="cut_off"):
+            cluster.http("DELETE", "/v1/tables/t/loads/earlier", timeout=15)
+        began = time.monotonic()
+        release()
+        assert time.monotonic() - began < 15
+        cluster.urls.reverse()
+        assert load.wait(60) == 0, load.stdout.read()
+    assert count(cluster) == 986

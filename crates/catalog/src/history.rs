@@ -132,6 +132,8 @@ struct Version {
     gap: Duration,
     swap: Option<Arc<Swap>>,
     revision: Option<Arc<Revision>>,
+    /// The view that its entry made or replaced, which may be just as it was.
+    view: Option<Arc<str>>,
 }
 
 #[derive(Clone)]
@@ -158,6 +160,7 @@ impl History {
             gap: Duration::ZERO,
             swap: None,
             revision: None,
+            view: None,
         };
         Self { lasting, versions: Vector::unit(version), departed: HashMap::new() }
     }
@@ -283,6 +286,12 @@ impl History {
         Some(Definition { name: table.into(), ..former.clone() })
     }
 
+    /// Whether a view that was first made just after version `since` has been made again, as far as the history shows.
+    pub fn is_made_again(&self, view: &str, since: u64) -> bool {
+        let times = self.after(since).filter(|version| version.view.as_deref() == Some(view)).count();
+        times > usize::from(since >= self.oldest())
+    }
+
     /// Whether the table with this id has this name, and no load but these.
     pub fn has_only(&self, table: &str, id: u64, loads: &[String]) -> bool {
         let own = || loads.iter().filter(|load| self.receipt(table, load).is_some()).count();
@@ -370,6 +379,10 @@ impl History {
             gap,
             swap,
             revision,
+            view: match &entry.change {
+                Change::CreateView { name, .. } => Some(name.as_str().into()),
+                _ => None,
+            },
         });
     }
 

@@ -15,15 +15,17 @@ impl Coordinator {
             .await
     }
 
-    /// It may never have been made.
-    pub async fn take_back_view(&self, name: &str, view: &View) -> Result<()> {
+    /// It was not there at version `since`, and may never have been made.
+    pub async fn take_back_view(&self, name: &str, view: &View, since: u64) -> Result<()> {
         if !self.catalog.known().views.contains_key(name) {
             self.catalog.settle(None).await?;
         }
         if !self.catalog.latest().await?.views.contains_key(name) {
             return Ok(());
         }
-        let is_same = |history: &History| history.latest().views.get(name) == Some(view);
+        let is_same = |history: &History| {
+            history.latest().views.get(name) == Some(view) && !history.is_made_again(name, since)
+        };
         self.drop_if(Change::DropView { name: name.into() }, is_same).await
     }
 

@@ -44,7 +44,13 @@ impl<F: Fleet> Steward<'_, F> {
                 seen.is_some_and(|seen| !seen.is_silent() && !seen.missing.contains(&id))
             };
             sources.extend(stored.holders.iter().filter(still_has));
-            if sources.is_empty() || hosts(&sources) >= wanted {
+            if hosts(&sources) >= wanted {
+                continue;
+            }
+            // It is short whether or not a copy can be made now, unless it is lost for good.
+            let may_return = |name: &String| survey.workers.get(name).is_some_and(|seen| seen.is_silent());
+            status.short_segments += u64::from(!sources.is_empty() || stored.holders.iter().any(may_return));
+            if sources.is_empty() {
                 continue;
             }
             let seen = |worker: &Worker| survey.workers.get(&worker.name);
@@ -58,7 +64,6 @@ impl<F: Fleet> Steward<'_, F> {
                     })
             };
             let partition = home_partition(name, stored.info.partition, snapshot.partitions);
-            let before = spares.len();
             spares.extend(snapshot.homes_among(partition, is_present).into_iter().filter(can_take).map(
                 |home| Spare {
                     from: Located::on(id, sources.iter().copied(), snapshot),
@@ -66,7 +71,6 @@ impl<F: Fleet> Steward<'_, F> {
                     bytes: stored.info.bytes,
                 },
             ));
-            status.short_segments += u64::from(spares.len() > before);
         }
         status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
         spares

@@ -41,6 +41,8 @@ enum Added {
     View {
         name: String,
         view: View,
+        /// A version that did not have it.
+        since: u64,
     },
     Rows {
         table: String,
@@ -53,7 +55,7 @@ pub enum Effect {
     None,
     NewTable(String),
     NewTableWithRows(String),
-    NewView(String, View),
+    NewView(String, View, u64),
     NewRows(String),
     /// It corrects or drops a table that the transaction has made, and that nobody else has loaded.
     OfOwnTable,
@@ -78,7 +80,7 @@ impl Transaction {
                 Write::Define { change: Change::CreateView { name, view, .. }, .. }
                     if !now.views.contains_key(name) =>
                 {
-                    Effect::NewView(name.clone(), view.clone())
+                    Effect::NewView(name.clone(), view.clone(), now.version)
                 }
                 Write::Correct(_) | Write::Define { .. } => Effect::Lasting,
             },
@@ -156,9 +158,15 @@ impl Transaction {
                 }
                 Ok(done)
             }
-            Effect::NewView(name, view) => {
-                self.added.push(Added::View { name, view });
-                running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))
+            Effect::NewView(name, view, since) => {
+                let created = format!("created {name}");
+                self.added.push(Added::View { name, view, since });
+                let outcome = running.await;
+                // As with a table, it also succeeds if somebody else has made the view meanwhile.
+                self.added.pop_if(|_| {
+                    outcome.as_ref().map_or_else(changed_nothing, |(_, words)| *words != created)
+                });
+                outcome
             }
             // Unless it is known not to have happened, the rest must stay too: they may be a copy of what it deletes.
             Effect::Lasting => {
@@ -205,7 +213,7 @@ impl Added {
         match self {
             Self::Table { name, id, loads } => coordinator.take_back_table(name, *id, loads).await,
             Self::TableOfLoad { name, load_id } => coordinator.take_back_table_of(name, load_id).await,
-            Self::View { name, view } => coordinator.take_back_view(name, view).await,
+            Self::View { name, view, since } => coordinator.take_back_view(name, view, *since).await,
             Self::Rows { table, load_id } => coordinator.take_back_rows(table, load_id).await,
         }
     }

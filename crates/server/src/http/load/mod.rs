@@ -171,6 +171,8 @@ async fn publish(
         }
         gateway.coordinator.publish(&table, request).await
     };
+    let advice = "send the load to another under the same id, and it will count once";
+    let publishing = gateway.coordinator.unless_cut_off(publishing, advice);
     Ok(Json(gateway.audit(&caller, "publish", &table).of(publishing).await?))
 }
 
@@ -229,6 +231,8 @@ async fn undo(
         caller.require(Role::Admin, "undo a load")?;
         gateway.coordinator.undo_load(&table, &load_id).await
     };
+    let advice = "this may have taken effect, so look before you run it on another";
+    let undoing = gateway.coordinator.unless_cut_off(undoing, advice);
     let rows = gateway.audit(&caller, "undo", &format!("{load_id} of {table}")).of(undoing).await?;
     Ok(Json(json!({ "rows": rows })))
 }
