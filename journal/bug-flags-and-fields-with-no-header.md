@@ -16,3 +16,6 @@
 table whose other columns had names, a second run put its values in new columns `column0` and `column1`.
 
 The numbers are now kept only for the fields that are renamed, or if all the table's columns come from numbers. The test has that case.
+
+A second tester found that one column from a folder, or from `ADD COLUMN`, then defeated that: `--columns column0,column2 --merge-schema` stored the second field
+in `column2`. It is now enough that the table's first columns come from numbers, unless they are only renamed in place. A second test has those cases.

@@ -1295,6 +1295,22 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_once_there_is_a_table(
     assert cluster.sql("SELECT * FROM named WHERE c = 3") == [[1, 2, 3]] * 2
 
 
+def test_flags_mean_the_same_fields_of_csv_with_no_header_beside_a_column_that_is_no_field(up, tmp_path):
+    cluster = up(SMALL)
+    file = write(tmp_path / "day.csv", "1,2,3\n")
+    cases = {"--columns column0,column2": [1, 3], "--skip column2": [1, 2], "--columns column2 --rename column2=c": [3]}
+    for n, (flags, row) in enumerate(cases.items()):
+        cluster.run("load", f"t{n}", file, "--header", "no", *flags.split())
+        cluster.sql(f"ALTER TABLE t{n} ADD COLUMN note VARCHAR")
+        cluster.run("load", f"t{n}", file, "--header", "no", "--merge-schema", *flags.split())
+        assert cluster.sql(f"SELECT * FROM t{n}") == [[*row, None]] * 2
+    (tmp_path / "days/day=7").mkdir(parents=True)
+    file.rename(tmp_path / "days/day=7/x.csv")
+    for _ in range(2):
+        cluster.run("load", "days", tmp_path / "days", "--header", "no", "--skip", "column0")
+    assert cluster.sql("SELECT * FROM days") == [[2, 3, 7]] * 2
+
+
 def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
     cluster, file = up(SMALL), tmp_path / "a.parquet"
     cases = [

@@ -149,7 +149,14 @@ fn field_names(table: &[Column], options: &Options) -> Vec<String> {
     let mut named =
         options.columns.iter().chain(&options.skip).chain(options.rename.iter().map(|(old, _)| old));
     let is_numbered = |column: &Column| number(source(&column.name).unwrap_or(&column.name)).is_some();
-    if named.any(is_displaced) && table.iter().all(is_numbered) { Vec::new() } else { names }
+    // Columns from folders, and those that were added, come last. A renaming in place may be of a table with names.
+    let leading = table.iter().take_while(|column| is_numbered(column)).count();
+    let is_by_number = leading == table.len()
+        || table[..leading]
+            .iter()
+            .enumerate()
+            .any(|(at, column)| source(&column.name).is_none_or(|old| number(old) != Some(at)));
+    if is_by_number && named.any(is_displaced) { Vec::new() } else { names }
 }
 
 /// Spread evenly, with the first and the last, since a source's columns change over time.
