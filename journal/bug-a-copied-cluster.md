@@ -19,3 +19,7 @@ started beside it and stopped its answers.
 
 Now a copy from an earlier release waits for the operator's word, unless neither has been started since. Any folder that is in a new place asks whether its old
 ports answer to its keys, and takes new ones, so a move changes the URLs too. `test_a_copy_from_an_earlier_release_*` and the case `[moved]` show both.
+
+A second tester left a worker out of a copy's first start. The copy then took the original's worker for its own, and one of the two stopped with `catalog_forked`.
+So a first start in a new place is of all the nodes, and one that fails does not count: a node that cannot start must be mended, emptied or taken out of
+`cluster.json`. `test_a_copy_of_a_clusters_folder_is_first_started_whole` shows it.

@@ -474,6 +474,28 @@ def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, original):
         trial.manage("down")
 
 
+def test_a_copy_of_a_clusters_folder_is_first_started_whole(up):
+    """Its catalog would keep the original's address for a worker that was left out."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    cluster.dir = shutil.copytree(cluster.dir, cluster.folder / "trial")
+    with pytest.raises(AssertionError, match="start all of it"):
+        cluster.start("worker-0")
+    # A start that fails does not count.
+    folder = cluster.dir / "data/worker-1"
+    aside = folder.rename(cluster.folder / "aside")
+    folder.touch()
+    with pytest.raises(AssertionError, match="worker-1 did not start"):
+        cluster.manage("up")
+    with pytest.raises(AssertionError, match="start all of it"):
+        cluster.start("worker-0")
+    folder.unlink()
+    aside.rename(folder)
+    cluster.manage("up")
+    assert count(cluster) == 1000
+
+
 @pytest.mark.parametrize("has_run", [False, True])
 def test_a_copy_from_an_earlier_release_is_not_taken_back_to_the_day_that_it_was_made(up, has_run):
     """Such a release ran the copy on the original's data."""

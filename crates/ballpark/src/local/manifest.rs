@@ -105,6 +105,16 @@ pub fn lock(dir: &Path) -> Result<File> {
     Ok(folder)
 }
 
+/// `cluster.json` as it is, for [`put_back`].
+pub fn text(dir: &Path) -> Result<Vec<u8>> {
+    Ok(fs::read(dir.join(FILE))?)
+}
+
+pub fn put_back(dir: &Path, text: &[u8]) -> Result<()> {
+    let _lock = lock(dir)?;
+    Ok(replace_file(dir, FILE, text)?)
+}
+
 fn no_cluster(dir: &Path) -> Error {
     Error::user(
         "no_cluster",

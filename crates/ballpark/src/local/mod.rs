@@ -185,9 +185,12 @@ impl Up {
         process::ended(&cluster, &dying, DEATH_TAKES).await;
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
         let stopped: Vec<_> = (0..cluster.nodes.len()).filter(is_stopped).collect();
+        let unsettled = cluster.moved.is_some().then(|| manifest::text(dir)).transpose()?;
         if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN).await {
             process::stop(&cluster, &stopped.iter().map(|&node| &cluster.nodes[node]).collect::<Vec<_>>())
                 .await?;
+            // The next start is a first one again.
+            unsettled.map(|text| manifest::put_back(dir, &text)).transpose()?;
             return Err(error);
         }
         Ok(cluster)
@@ -288,6 +291,12 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
     let mut claims = Claims::new(&cluster.dir, ports.collect());
     if let Some(moved) = cluster.moved.take() {
         settle_in(moved, cluster, &mut claims).await?;
+        // Its catalog has the original's address for each node until that node has joined.
+        if nodes.len() < cluster.nodes.len() {
+            let message =
+                "this folder has been copied or moved, so first start all of it, with `ballpark cluster up`";
+            return Err(Error::user("copied_cluster", message));
+        }
     }
     for &node in nodes {
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
