@@ -12,4 +12,4 @@
 
 **Cost.** An unguarded quotient by `miles / 60`, which had no upper bound, now has no lower one either.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 20 more means of quotients by a zero: made by division, rounding, roots and casts of decimals and texts. No bound was wrong. One exact answer was, as before: `GREATEST` loses the sign of a zero.

@@ -12,4 +12,4 @@
 
 **Cost.** Below 95%, those parts of an interval are as wide as at 95%. A percentile that stands alone in a plain query is not affected.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it asked for 16 expressions of medians, absolute values, products and windows at 30% and 60%, 30 times each. Those with a divisor or a test near zero had no interval, and the others covered. Larkspur's queries, on 4 million events, stop with about the errors that they had.

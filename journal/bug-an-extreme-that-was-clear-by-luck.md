@@ -13,4 +13,4 @@ A test that it settled got no allowance for luck.
 
 **Cost.** A share of the greatest group has its bounds later, and wider, while that group is known to no better than a quarter.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 14 quotients, logarithms and CASEs of such a `MAX`, also through subqueries, 200 times each. Those that divide by one near zero had no interval, and every interval that was stated held.

@@ -18,3 +18,4 @@ and only a change to DataFusion would shorten the loop.
 **Who tried to break it.** A third engineer, who did not write it, sent eleven more wide queries, with repeated stars, EXCLUDE, subqueries and joins in
 parentheses. Each was refused within 0.3 s. The tables of a semi join count toward the limit, though `*` does not stand for them. The limit was at first 2,500.
 Those took 1.3 s of CPU, which outlasted the test's allowance on a crowded machine, so it was lowered, and the test's widest case with it.
+A tester then found a `*` of 1,664 columns answered, and one of 1,665 refused. So is a wider one under `EXISTS`.

@@ -14,3 +14,4 @@
 **Cost.** A search of more than 64 million pairs of a byte and a state is many times slower than the library's usually is.
 
 **Who tried to break it.** A second engineer, who did not write it, compared some 40 random patterns over texts of 9 KB and 1 MB with DuckDB, and cancelled 13 long calls. The search held. [A trim did not stop](bug-h11-a-trim-of-one-huge-text.md), and [patterns were read otherwise than in DuckDB](bug-patterns-in-another-dialect.md) at any length.
+After a later change to how a replacement is read, a tester compared 15 of them, with backslashes and dollars, in short texts and in ones of 3,900 bytes under a pattern of over 20,000 states. All were DuckDB's.

@@ -16,3 +16,4 @@ Damage to those rows of a coordinator after that check, while it uses or sends t
 
 **Who tried to break it.** A second tester ran sorts, windows, a grouping and a full join of 1.5 million rows with 32 MiB of `--exact-memory`. The answers were
 DuckDB's, and no node reported damage. No further damage was tried.
+Another zeroed, overwrote and halved the spills of shuffled joins, a window, a `CREATE TABLE AS` and a coordinator, once or for as long as the query ran. All ten such answers were DuckDB's. A coordinator does die if a file that it has already mapped is cut short, which it is not promised to survive.

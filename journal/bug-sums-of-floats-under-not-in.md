@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried some 100 such subqueries under an OR. Those that do not name the outer row were right. Those that do, and select an expression or an alias, had begun to fail with this fix.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it shrank the budget of a real cluster by dropping tables. The large projection stayed while it was being asked. After a lull of 7 s it went for a small one, and was then built again, which had not happened before this fix.
