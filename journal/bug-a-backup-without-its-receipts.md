@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it raced 40 backups with a drop. The 13 that had the table were restored, and the job that was run again
+counted once each time.

@@ -12,4 +12,5 @@
 
 **Cost.** The embedded catalog and each mirror take as much again as their size, and 1 to 2 MiB. On a file system whose snapshots keep the filler, it frees nothing.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it filled the 60 MB disk of three workers and two coordinators with loads, and then to the last byte
+before each step. Up to 150 new tables, a stop, a start and a drop all went through, the room came back, and no acknowledged row was lost.

@@ -18,3 +18,5 @@ If they differ, the command fails, and names both ways on.
 once. With `--replace-where`, the rows outside the range went in twice.
 
 Such a load is now compared too, whatever has changed, and the test has that case.
+
+Another tester ran that case again after the change, and the rows went in once.

@@ -17,4 +17,5 @@ again: nothing that is up differs from a restart with one host down. Nor are two
 
 **Cost.** A cluster of two hosts that loses its catalog while one is down waits for that one, for an empty worker of its name, or for `--trust-catalog`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it removed the catalog of two hosts and two coordinators, and started one worker. It waited, and had its
+rows after each of the three ways out. After the first two, later restarts served with either worker down. No worker joined in these runs.

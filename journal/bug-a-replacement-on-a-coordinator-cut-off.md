@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cut a coordinator off at a random moment in or just after each of 14 replacements. Every one succeeded
+within 10 s, and both coordinators then counted its rows once. An undo was not tried.

@@ -12,4 +12,5 @@
 
 **Cost.** One read of each member before each is restarted.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restarted three healthy clusters, which went through, and was refused beside a paused member and beside
+a dead worker on the one host. But with one copy and a paused worker the coordinator was restarted, and served no more.

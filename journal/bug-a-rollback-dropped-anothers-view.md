@@ -13,4 +13,5 @@
 
 **Cost.** None. A second making is seen only for as long as the history is kept.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it rolled back views made in five forms, and all went. After 15 s with a history of 4 s they went too, and
+so did one that another client had made again alike, which is the cost above. The race was not tried again.

@@ -13,4 +13,5 @@ was stopping sent the connection away, and the COMMIT then failed.
 
 **Cost.** A script that never commits no longer keeps the tables and views that it makes. A coordinator that is killed still takes nothing back.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ended transactions with nine forms of COMMIT and closed the connection. All that was committed stayed,
+as did rows that another client had inserted or loaded. But another's UPDATE, DELETE or ALTER of the new table went with it, as it did at a ROLLBACK.

@@ -20,3 +20,6 @@ start on a file system that numbers its files anew at each mount.
 
 **Who tried to break it.** A tester who did not write it copied the folders of clusters of 3 and 9 workers to a new place, and after one whole start killed them
 and started them without a worker, three times each. They always answered. No catalog was rolled back, so this tries only the cost.
+
+Another put back the catalog and two of three workers' folders from a copy, with and without the coordinator's, and left the third worker down. In all three
+runs the cluster waited, and had every row once that worker was back.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it damaged both copies of a segment, removed both, and damaged one beside a dead worker. The metrics of
+both coordinators called it unreachable each time.

@@ -14,4 +14,5 @@ the other change took them for a dropped table's.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored 48 tables, with a history of 3 s, while another table was made, emptied and dropped. After
+each of four restarts every job that was run again counted once.

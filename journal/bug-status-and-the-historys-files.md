@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it replaced a table on nine clusters, some with one copy or one host, and killed, emptied, added or
+retired a worker in five. Files were counted as short while the worker was dead, none was 5 s after it returned or any other change, and every undo brought the
+rows back.
