@@ -600,11 +600,11 @@ def test_credentials_from_before_the_roles_serve_or_say_what_to_add(up):
             process.kill()
 
 
-def photograph(cluster, names):
+def photograph(cluster, names, keep=shutil.copy2):
     """Copies the embedded catalog and these nodes' folders, of a cluster that is down. Returns a function that puts them back."""
     folders = [cluster.dir / "catalog", *(data_dir(cluster, name) for name in names)]
     for folder in folders:
-        shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+        shutil.copytree(folder, cluster.folder / f"old-{folder.name}", copy_function=keep)
 
     def put_back():
         for folder in folders:
@@ -730,6 +730,26 @@ def test_a_lost_catalog_is_not_made_again_on_the_word_of_one_worker_that_was_dow
         assert count_or_none(cluster) is None
     cluster.manage("up")
     assert count(cluster) == 1005
+
+
+@pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
+def test_D14_a_load_is_not_missed_when_the_catalog_is_rolled_back_to_before_a_witness_joined_and_both_witnesses_are_down(up, keep):
+    """The one worker that is up was down for the joining, so all that is up looks like a restart without one host."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    put_back = photograph(cluster, ["coordinator-0"], keep)
+    for name in ("coordinator-0", "worker-1"):
+        cluster.start(name)
+    cluster.manage("add")
+    cluster.load("t", ids(1000, 1005))
+    cluster.manage("down")
+    put_back()
+    for name in ("coordinator-0", "worker-0"):
+        cluster.start(name)
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: count_or_none(cluster), 10)
+    assert count_or_none(cluster) in (1005, None)
 
 
 def test_D14_a_worker_whose_folder_is_a_copy_vouches_again_once_it_has_been_in_a_serving_cluster(up):

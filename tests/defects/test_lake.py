@@ -1369,6 +1369,22 @@ def test_a_batch_that_is_cancelled_while_a_statement_commits_leaves_no_row(up):
     assert cluster.sql("SELECT * FROM t") == []
 
 
+@pytest.mark.xfail
+def test_B03_a_create_table_that_is_cancelled_once_it_is_committed_leaves_no_table(up):
+    """One worker cannot write its mirror, so the statement is committed and then waits to be safe."""
+    cluster = up("--workers 2 --layout fixed")
+    mirror = Path(cluster.nodes["worker-1"]["data_dir"]) / "catalog"
+    cluster.kill("worker-1")
+    shutil.rmtree(mirror, ignore_errors=True)
+    mirror.symlink_to("nowhere/catalog")
+    cluster.start("worker-1")
+    with postgres(cluster) as connection, ThreadPoolExecutor(1) as pool:
+        making = pool.submit(connection.execute, "CREATE TABLE made (n BIGINT); SELECT nope")
+        eventually(lambda: making.done() or cluster.sql("SHOW TABLES"))
+        connection.cancel()
+        assert making.exception() and cluster.sql("SHOW TABLES") == []
+
+
 def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
     """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. In binary it has a length."""
     cluster = up(SMALL)

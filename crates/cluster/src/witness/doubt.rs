@@ -141,6 +141,7 @@ impl Coordinator {
         if self.doubts.is_trusted && !self.bears_out(&self.marks.get()) {
             self.marks.forget();
         }
+        self.marks.bring_up_to(self.marks.get());
         self.marks.write().await;
         if self.doubts.earlier_cluster.get() != Some(&self.catalog.cluster())
             && let Err(error) = remember_cluster(&self.dir, self.catalog.cluster())
@@ -277,12 +278,12 @@ impl Coordinator {
                 Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
                     lacking(version, &hearing, &snapshot)
                 }
-                Ok(Ok(snapshot)) => match hearing
-                    .patience(&snapshot, self.doubts.lost_number.load(Relaxed) > snapshot.version)
-                {
-                    Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
-                    _ => too_few_heard(&hearing, &snapshot),
-                },
+                Ok(Ok(snapshot)) => {
+                    match hearing.patience(&snapshot, self.may_have_lost_entries(&snapshot)) {
+                        Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
+                        _ => too_few_heard(&hearing, &snapshot),
+                    }
+                }
                 Err(error) if error.code == "catalog_unavailable" => error,
                 Err(error) => return Err(error),
             };
@@ -293,6 +294,11 @@ impl Coordinator {
             }
             sleep(if last_said.is_some() { TRY_AGAIN_AFTER } else { ASK_EVERY }).await;
         }
+    }
+
+    /// It has had to catch up, or this coordinator's own folder has been put back from a copy.
+    fn may_have_lost_entries(&self, snapshot: &Snapshot) -> bool {
+        self.doubts.lost_number.load(Relaxed) > snapshot.version || self.marks.is_copy()
     }
 
     /// Whether the other coordinators can tell that the log lacks nothing.
