@@ -10,7 +10,8 @@
 
 **Test.** `test_a_restart_takes_down_no_cluster_*` in tests/defects/test_catalog.py.
 
-**Cost.** One read of each member before each is restarted.
+**Cost.** One read of each member before each is restarted, and a call to each worker before a coordinator is.
 
 **Who tried to break it.** A tester who did not write it restarted three healthy clusters, which went through, and was refused beside a paused member and beside
 a dead worker on the one host. But with one copy and a paused worker the coordinator was restarted, and served no more.
+Workers are now asked too, and the test has that case.

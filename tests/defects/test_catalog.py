@@ -426,11 +426,13 @@ def test_a_catalog_that_was_down_starts_whichever_one_members_files_are_damaged(
         assert count(cluster) == 1000
 
 
-@pytest.mark.parametrize("flags", ["--copies 1", "--hosts 1", "--catalog etcd"])
-def test_a_restart_takes_down_no_cluster_that_serves_with_a_hung_member_or_without_a_second_copy(up, flags):
+@pytest.mark.parametrize(
+    "flags, fault", [("--copies 1", "kill"), ("--copies 1", "pause"), ("--hosts 1", "kill"), ("--catalog etcd", "pause")]
+)
+def test_a_restart_takes_down_no_cluster_that_serves_with_a_hung_member_or_without_a_second_copy(up, flags, fault):
     cluster = up(f"--workers 2 {flags}")
     cluster.sql("CREATE TABLE t (id BIGINT)")
-    cluster.pause("catalog-2") if "etcd" in flags else cluster.kill("worker-1")
+    getattr(cluster, fault)("catalog-2" if "etcd" in flags else "worker-1")
     restart = cluster.run("cluster", "restart", "--dir", cluster.dir, check=False, timeout=40)
     assert restart.returncode == 1 and "is back" not in restart.stderr
     assert eventually(lambda: count_or_none(cluster) == 0, 20)

@@ -41,7 +41,7 @@ const DEATH_TAKES: Duration = Duration::from_secs(5);
 /// For one that was just asked to stop, unless it has long queries to finish.
 const STOP_WITHIN: Duration = Duration::from_secs(30);
 
-/// For the catalog's members, which may be electing a leader.
+/// For nodes that may be busy, or electing a leader.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 /// So many workers to a core are started with `--crowded`.
@@ -245,6 +245,12 @@ fn report(cluster: &Manifest) {
     }
 }
 
+/// How many hosts a coordinator can start without.
+fn hosts_to_spare(cluster: &Manifest) -> usize {
+    let hosts: HashSet<_> = cluster.with_role(Role::Worker).map(|worker| &worker.host).collect();
+    usize::from(cluster.copies > 1 && hosts.len() > 1)
+}
+
 /// Whether the node, once started, may have to wait for others that are stopped.
 fn lacks_others(cluster: &Manifest, node: usize) -> bool {
     let node = &cluster.nodes[node];
@@ -255,9 +261,7 @@ fn lacks_others(cluster: &Manifest, node: usize) -> bool {
     }
     let hosts: HashSet<_> = stopped(Role::Worker).map(|worker| &worker.host).collect();
     let (members, coordinators) = (stopped(Role::Catalog).count(), stopped(Role::Coordinator).count());
-    let has_second_copy = cluster.copies > 1
-        && cluster.with_role(Role::Worker).map(|it| &it.host).collect::<HashSet<_>>().len() > 1;
-    let lacks_workers = hosts.len() > usize::from(has_second_copy)
+    let lacks_workers = hosts.len() > hosts_to_spare(cluster)
         || stopped(Role::Worker).count() == cluster.with_role(Role::Worker).count();
     members > 1
         || coordinators == cluster.with_role(Role::Coordinator).count()
@@ -418,8 +422,10 @@ async fn restart(dir: &Path) -> Result<()> {
     {
         // Another may have died since.
         require_others(&cluster, at)?;
-        if node.role == Role::Catalog {
-            require_members(&cluster).await?;
+        match node.role {
+            Role::Catalog => require_members(&cluster).await?,
+            Role::Coordinator => require_workers(&cluster).await?,
+            Role::Worker => {}
         }
         process::drain(&cluster, node).await?;
         start(dir, &node.name, UP_WITHIN).await?;
@@ -444,6 +450,28 @@ async fn require_members(cluster: &Manifest) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The same for the workers that a coordinator would wait for.
+async fn require_workers(cluster: &Manifest) -> Result<()> {
+    let (peers, began) = (Peers::new(&Credentials::load(cluster.credentials())?), Instant::now());
+    let mut silent: Vec<_> = cluster.with_role(Role::Worker).collect();
+    loop {
+        let answers = silent.iter().map(async |worker| {
+            matches!(timeout(ANSWER_WITHIN / 5, peers.ping(&worker.address())).await, Ok(Ok(())))
+        });
+        let answers = join_all(answers).await;
+        silent =
+            silent.into_iter().zip(answers).filter_map(|(it, answers)| (!answers).then_some(it)).collect();
+        if silent.iter().map(|worker| &worker.host).collect::<HashSet<_>>().len() <= hosts_to_spare(cluster) {
+            return Ok(());
+        }
+        if began.elapsed() > ANSWER_WITHIN {
+            let message = format!("{} does not answer, so a coordinator might not come back", silent[0].name);
+            return Err(Error::transient("nodes_stopped", message));
+        }
+        tokio::time::sleep(FAIL_WITHIN).await;
+    }
 }
 
 /// A node that might not serve again is better left running.
