@@ -446,6 +446,14 @@ def test_a_cast_hides_no_constant_that_is_refused(up):
         check_unless_refused(cluster, f"SELECT {call} FROM orders")
 
 
+@pytest.mark.xfail
+def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT '-0.0'::DOUBLE AS x")
+    for value in ["x", "GREATEST(x, -5)", "LEAST(x, 5)", "NULLIF(x, 3)", "MIN(x)", "MAX(x)"]:
+        cluster.check(f"SELECT 1 / {value} FROM t")
+
+
 def test_a_comparison_after_such_a_test_is_of_the_whole_too(up):
     with_orders(up).check("SELECT id, (kind > 1) IS DISTINCT FROM (id > 3) IS NULL = false FROM orders")
 
