@@ -15,3 +15,5 @@ open: rounding to two places or fewer rounds to three first, and `ROUND(x::NUMER
 
 **Who tried to break it.** A second tester ran 37 expressions of Ibis before and after. The refusal also stops some that lost no place (`%` of a decimal, `log2`
 of an integer), and a stored view with `ROUND(d::NUMERIC, 4)` could not be read after an upgrade. A parameter cast to a bare NUMERIC still has three places.
+
+After that attempt: that it refused integers and short decimals, which lose nothing, and stored views. The operand is now judged by its type, and a view keeps the meaning that it had.

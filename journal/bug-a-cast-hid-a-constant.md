@@ -15,3 +15,5 @@ such a cast.
 
 **Who tried to break it.** A second tester found that a computed constant still passes: `LAG(x, NULL + 1)`, `NTH_VALUE(x, -(1))` and `STRING_AGG` by
 `NULLIF('a', 'a')` differed from DuckDB. Plain casts were refused or right.
+
+After that attempt: that computed constants, and a LAG by 0 with a default under IGNORE NULLS, still passed. They are refused too.

@@ -22,3 +22,5 @@ in the catalog, and refusing both would refuse right answers. And a plan does no
 
 **Who tried to break it.** A second tester ran about 70 queries with EXCEPT, INTERSECT, tuples and `ANY(ARRAY)` over unlike types. One was wrong: an EXCEPT of
 BIGINTs beyond 2^53 and a DOUBLE kept rows that the conversion had made equal.
+
+After that attempt: that an EXCEPT of long integers and a double repeated rows. It drops them once they are doubles.

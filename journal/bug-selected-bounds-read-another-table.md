@@ -15,3 +15,5 @@ came back as a double, with no notice.
 
 **Who tried to break it.** A second tester ran 13 such queries before and after. One that worked is now refused, since an earlier CTE has the name of a column
 that the subquery sums. A sum of integers is a decimal there, so `//` keeps its fraction, as it did before.
+
+After that attempt: that a selected column with the name of a CTE was refused. Only names after the FROM count now.

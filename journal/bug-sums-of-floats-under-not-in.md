@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Who tried to break it.** A tester who did not write it tried some 100 such subqueries under an OR. Those that do not name the outer row were right. Those that do, and select an expression or an alias, had begun to fail with this fix.
+They are left alone again, and have `test_a_correlated_expression_may_be_sought_under_an_or`.

@@ -65,6 +65,7 @@ def test_a_subquery_whose_bounds_are_selected_keeps_its_tables_and_its_digits(up
             for name in ["t", "t (id)"]:
                 with pytest.raises(psycopg.errors.UndefinedColumn):
                     db.execute(f"WITH {name} AS (SELECT 1 AS id) SELECT s_low FROM (SELECT SUM(t.id) AS s FROM {source}) x")
+        assert db.execute("WITH id AS (SELECT 1), q AS (SELECT SUM(id) AS s FROM t) SELECT s_low FROM q").fetchall() == [(45,)]
         value, low, high = db.execute("SELECT s, s_low, s_high FROM (SELECT MAX(big) AS s FROM t) x").fetchone()
         assert low < value == 9007199254740993 < high
 
@@ -165,6 +166,7 @@ def test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
         with pytest.raises(Refused, match="three places"):
             cluster.sql(f"SELECT {value} FROM t")
     cluster.check("SELECT ROUND(x::NUMERIC, 3), '1.2500'::NUMERIC, x::DECIMAL FROM t")
+    cluster.check("SELECT ROUND(d::NUMERIC, 4), n::NUMERIC % 3::NUMERIC, LOG(2::NUMERIC, n::NUMERIC) FROM (SELECT 12.34 AS d, 8 AS n)")
 
 
 @pytest.mark.xfail(strict=True)

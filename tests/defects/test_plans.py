@@ -353,3 +353,9 @@ def test_a_key_may_be_computed_from_a_correlated_value(up):
 
 def test_sums_of_floats_may_be_sought_under_an_or(up):
     on_both_paths(with_orders(up), "SELECT id FROM orders WHERE id < 2 OR id * 10 NOT IN (SELECT SUM(weight) AS w FROM orders GROUP BY id % 40)")
+
+
+def test_a_correlated_expression_may_be_sought_under_an_or(up):
+    cluster = with_orders(up)
+    for rows in ["m.id + 1 FROM orders m WHERE m.kind = o.kind + 1", "m.id AS x FROM orders m WHERE m.state = o.state"]:
+        on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN (SELECT {rows})")

@@ -451,3 +451,14 @@ def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start)
         cluster.sql("INSERT INTO u VALUES (1)")
         time.sleep(0.5)
     assert pq.read_table(io.BytesIO(export.read())).num_rows == 3_000_000
+
+
+@pytest.mark.parametrize("call", ["LEAD(x)", "FIRST_VALUE(x)"])
+def test_a_cancel_stops_a_window_that_ignores_nulls(start, call):
+    cluster = start("--workers 1 --copies 1")
+    cluster.load("t", "SELECT i AS id, CASE WHEN i < 9 THEN i END AS x FROM range(2000000) r(i)")
+    filled = f"{call} IGNORE NULLS OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"
+    query = Query(cluster, f"SELECT SUM(v) FROM (SELECT {filled} AS v FROM t)")
+    assert query.outcome(3) == "running"
+    query.disconnect()
+    assert not busy_nodes(cluster)

@@ -396,6 +396,7 @@ def test_except_and_intersect_have_the_type_of_both_sides(up):
         "SELECT n // 11, n::VARCHAR FROM (SELECT id AS n FROM orders EXCEPT SELECT weight FROM orders)",
         "SELECT day::VARCHAR FROM (SELECT day FROM orders INTERSECT SELECT TIMESTAMP '2026-01-02')",
         "SELECT kind FROM orders EXCEPT SELECT SUM(price) FROM orders UNION ALL SELECT 0.125",
+        "SELECT COUNT(*) FROM (SELECT 9007199254740992 + id FROM orders EXCEPT SELECT 1e0)",
     )
 
 
@@ -442,6 +443,10 @@ def test_a_cast_hides_no_constant_that_is_refused(up):
         "NTH_VALUE(id, '-1'::INT) OVER (ORDER BY id)",
         "LAG(id, NULL::INT) OVER (ORDER BY id)",
         "STRING_AGG(state, NULL::TEXT ORDER BY id)",
+        "STRING_AGG(state, NULLIF('a', 'a') ORDER BY id)",
+        "LAG(id, NULL + 1) OVER (ORDER BY id)",
+        "LAG(kind, 0, 9 IGNORE NULLS) OVER (ORDER BY id)",
+        "NTH_VALUE(id, 0 - 1) OVER (ORDER BY id)",
     ]:
         check_unless_refused(cluster, f"SELECT {call} FROM orders")
 

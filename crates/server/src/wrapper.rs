@@ -52,6 +52,22 @@ impl Wrapper {
             Some((Token::Word(word), _)) => Some(word.value.to_lowercase()),
             _ => None,
         };
+        // For each token, whether it comes after the FROM of its SELECT.
+        let mut levels = vec![false];
+        let is_in_from = (0..tokens.len()).map(|at| {
+            let was = levels.pop().unwrap_or(true);
+            match (&tokens[at].0, word(at).as_deref()) {
+                (Token::LParen, _) => levels.extend([was, was]),
+                (Token::RParen, _) => {}
+                (_, Some("from")) => levels.push(true),
+                (_, Some("select")) if tokens[at].0.to_string().eq_ignore_ascii_case("select") => {
+                    levels.push(false)
+                }
+                _ => levels.push(was),
+            }
+            was
+        });
+        let is_in_from: Vec<_> = is_in_from.collect();
         let cut = |open: usize| {
             let close = text::closing(&tokens, open)?;
             let (start, end) = (tokens[open].1.end, tokens[close].1.start);
@@ -66,7 +82,7 @@ impl Wrapper {
             let earlier: HashSet<_> =
                 (0..open.saturating_sub(2)).filter(names_table).filter_map(word).collect();
             let may_be_table = |at: &usize| {
-                matches!(tokens[at - 1].0, Token::Comma | Token::LParen)
+                is_in_from[*at] && matches!(tokens[at - 1].0, Token::Comma | Token::LParen)
                     || word(at - 1).is_some_and(|it| it == "from" || it == "join")
             };
             if has_with

@@ -8,7 +8,8 @@ use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::{
-    Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery, Union, cast, lit, try_cast,
+    Distinct, Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery, Union, cast, lit,
+    try_cast,
 };
 use itertools::Itertools;
 
@@ -183,7 +184,11 @@ pub fn unify_union(union: Union) -> Result<LogicalPlan> {
 /// EXCEPT and INTERSECT are joins, whose rows would have the types of the left side.
 pub fn unify_set_join(join: Join) -> Result<LogicalPlan> {
     let types = shared_types(&[join.left.clone(), join.right.clone()])?;
-    converted(LogicalPlan::Join(join).into(), &types).map(Arc::unwrap_or_clone)
+    // Numbers that differ may have the same nearest float.
+    let may_merge =
+        join.schema.fields().iter().zip(&types).any(|(of, to)| to.is_floating() && of.data_type() != to);
+    let rows = converted(LogicalPlan::Join(join).into(), &types)?;
+    Ok(if may_merge { LogicalPlan::Distinct(Distinct::All(rows)) } else { Arc::unwrap_or_clone(rows) })
 }
 
 /// DataFusion has cast the rows of each later turn to the types of the first, as if the query had.

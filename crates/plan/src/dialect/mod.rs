@@ -75,6 +75,15 @@ use variance::Variance;
 pub const CELL: &str = "cell";
 /// That of a value which is sought among rows or in an array, where this has been spelled out as comparisons.
 pub const SOUGHT: &str = "sought";
+/// That of a value which is cast to a DECIMAL with no precision, and is meant to keep its places.
+pub const ALL_PLACES: &str = "all places";
+/// How many such a DECIMAL has.
+pub const BARE_PLACES: usize = 3;
+
+pub fn lost_places() -> ballpark_error::Error {
+    let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
+    ballpark_error::Error::user("unsupported", message)
+}
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// The precision and scale of the narrowest decimal that holds every value of an exact type.

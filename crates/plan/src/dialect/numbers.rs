@@ -21,7 +21,7 @@ use itertools::Itertools;
 use super::adapt::constant;
 use super::casts::{as_written, convert, refuse_offsets_of_turns};
 use super::refusals::text_of;
-use super::{Kernel, SOUGHT, digits, type_of};
+use super::{ALL_PLACES, BARE_PLACES, Kernel, SOUGHT, digits, lost_places, type_of};
 use crate::EXACT_SUM;
 use crate::sql::Reference;
 
@@ -269,6 +269,11 @@ impl Follower {
         };
         *expr = std::mem::take(expr).map_children(operand).data()?;
         let first = of.first().copied().unwrap_or(Number::None);
+        let has_more_places =
+            first == Float || matches!(first, Decimal(_, places) if places > BARE_PLACES as i32);
+        if has_more_places && label_of(expr) == Some(ALL_PLACES) {
+            return Err(lost_places().into());
+        }
         Ok(match expr {
             Expr::Literal(value, _) => Number::written(value),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {

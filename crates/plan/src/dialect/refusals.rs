@@ -2,12 +2,13 @@
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits,
 };
 
-use super::adapt::Adapter;
+use super::adapt::{Adapter, constant};
 use super::spelling::has_zone;
 use super::{DAY, Kernel, digits};
 
@@ -36,6 +37,7 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
     let is_span = |expr: &Expr| adapter.is_span(expr);
     let is_negative = |expr: &Expr| {
         matches!(uncast(expr).map(|it| it.cast_to(&DataType::Int64)), Some(Ok(ScalarValue::Int64(Some(..0)))))
+            || constant(expr).is_some_and(|it| it < 0)
     };
     let is_count = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(0..))));
     let places = |expr: &Expr| Some(digits(&type_of(expr))?.1);
@@ -97,9 +99,7 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             "the key of this RANGE cannot hold its offset; cast the key to a wider DECIMAL, or to a TIMESTAMP"
         }
         Expr::WindowFunction(call) => match (call.fun.name(), call.params.args.as_slice()) {
-            ("lag" | "lead", [_, offset, ..]) if uncast(offset).is_some_and(ScalarValue::is_null) => {
-                "an offset cannot be NULL"
-            }
+            ("lag" | "lead", [_, offset, ..]) if may_be_null(offset) => "an offset cannot be NULL",
             ("lag" | "lead", [value, _, default])
                 if places(value).is_some_and(|kept| {
                     places(default).map_or(type_of(default).is_floating(), |it| it > kept)
@@ -108,6 +108,11 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
                 "this default has more places than the value; cast the value"
             }
             ("lag" | "lead", [value, _, default]) if is_zoned(default, value) => ZONED,
+            ("lag" | "lead", [_, offset, _])
+                if call.params.null_treatment.is_some() && constant(offset) == Some(0) =>
+            {
+                "under IGNORE NULLS, an offset of 0 takes no default"
+            }
             ("nth_value", [_, place]) if is_negative(place) => "NTH_VALUE counts from 1",
             _ => return None,
         },
@@ -142,7 +147,7 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         },
         Expr::AggregateFunction(call)
             if let ("string_agg", [_, separator]) = (call.func.name(), call.params.args.as_slice())
-                && uncast(separator).is_some_and(ScalarValue::is_null) =>
+                && may_be_null(separator) =>
         {
             "a NULL separator is not supported; use ''"
         }
@@ -153,6 +158,18 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
 /// A constant, under any casts. A driver's parameter is one.
 fn uncast(expr: &Expr) -> Option<&ScalarValue> {
     if let Expr::Cast(cast) = expr { uncast(&cast.expr) } else { expr.as_literal() }
+}
+
+/// Of a constant that DataFusion has yet to work out.
+fn may_be_null(constant: &Expr) -> bool {
+    let gives_null = |part: &Expr| {
+        Ok(match part {
+            Expr::ScalarFunction(call) => call.name() == "nullif",
+            Expr::Literal(value, _) => value.is_null(),
+            other => matches!(other, Expr::Case(_) | Expr::TryCast(_)),
+        })
+    };
+    constant.exists(gives_null).unwrap_or(true)
 }
 
 fn takes_pairs(aggregate: &str) -> bool {

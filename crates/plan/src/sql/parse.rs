@@ -31,13 +31,21 @@ pub fn parse(sql: &str) -> Result<ast::Statement> {
 /// `outer` is a SELECT from one subquery, whose place `inner` takes. Were they joined as text and parsed again, the
 /// other grammar might read the whole, and end a string elsewhere.
 pub fn around(outer: &str, inner: Box<Query>) -> Result<ast::Statement> {
+    prepared(joined(outer, inner)?)
+}
+
+pub fn view(sql: &str) -> Result<ast::Statement> {
+    prepare(joined("SELECT * FROM (SELECT 1) AS v", query_as_written(sql)?)?, true)
+}
+
+fn joined(outer: &str, inner: Box<Query>) -> Result<ast::Statement> {
     let mut outer = query_as_written(outer)?;
     if let SetExpr::Select(select) = &mut *outer.body
         && let [ast::TableWithJoins { relation, .. }] = &mut select.from[..]
         && let ast::TableFactor::Derived { subquery, .. } = relation
     {
         *subquery = inner;
-        return prepared(ast::Statement::Query(outer));
+        return Ok(ast::Statement::Query(outer));
     }
     Err(Error::bug("a query has no place for a subquery"))
 }
@@ -49,15 +57,21 @@ pub fn query_as_written(sql: &str) -> Result<Box<Query>> {
     }
 }
 
-pub fn prepared(mut statement: ast::Statement) -> Result<ast::Statement> {
+pub fn prepared(statement: ast::Statement) -> Result<ast::Statement> {
+    prepare(statement, false)
+}
+
+fn prepare(mut statement: ast::Statement, is_stored: bool) -> Result<ast::Statement> {
     let mut casts = 0;
     let has_few_casts = ast::visit_expressions(&statement, |expr| {
         casts += usize::from(matches!(expr, Expr::Cast { expr, .. } if matches!(**expr, Expr::Value(_))));
         if casts > MOST_LABELLED_CONSTANTS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    match statement
-        .visit(&mut Prepare { labels_constants: has_few_casts.is_continue(), ..Prepare::default() })
-    {
+    match statement.visit(&mut Prepare {
+        is_stored,
+        labels_constants: has_few_casts.is_continue(),
+        ..Prepare::default()
+    }) {
         ControlFlow::Continue(()) => Ok(statement),
         ControlFlow::Break(error) => Err(error),
     }
@@ -126,6 +140,8 @@ fn part_sign(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item
 
 #[derive(Default)]
 struct Prepare {
+    /// A view keeps the meaning that it had when it was made.
+    is_stored: bool,
     labels_constants: bool,
     depth: usize,
     doublings: usize,
@@ -144,7 +160,9 @@ impl VisitorMut for Prepare {
         if let Some(spelled) = clauses::of_comparison(expr) {
             *expr = spelled;
         }
-        flow(unsupported::in_bare_decimal(expr))?;
+        if !self.is_stored {
+            flow(unsupported::in_bare_decimal(expr))?;
+        }
         clauses::lift_null_treatment(expr);
         flow(times::spell_out(expr))?;
         self.depth += 1;

@@ -74,7 +74,7 @@ fn marked(sought: Box<Expr>, mut rows: Subquery) -> Result<Expr> {
     if let [column] = &rows.subquery.schema().columns()[..]
         && let Some(head) = rows.subquery.head_output_expr()?
         && ([&head, &sought].iter().flat_map(|it| it.column_refs()))
-            .chain([column])
+            .chain(rows.outer_ref_columns.is_empty().then_some(column))
             .any(|it| it.relation.is_none() && it.name == column.name)
     {
         let named = LogicalPlanBuilder::from(rows.subquery)

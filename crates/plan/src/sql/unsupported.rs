@@ -10,8 +10,9 @@ use datafusion::sql::sqlparser::ast::{
     WindowType, visit_expressions,
 };
 
-use super::shorthand::{arguments, text_of};
+use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
+use crate::dialect::{ALL_PLACES, BARE_PLACES, lost_places};
 
 /// Of one query, but not of those inside it.
 pub fn in_query(query: &Query) -> Result<()> {
@@ -105,36 +106,50 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
 }
 
 /// A DECIMAL with no precision has three places, as in DuckDB. In PostgreSQL it has any number, and these are the ways in
-/// which its drivers count on that. Of one expression, before those inside it are spelled out.
-pub fn in_bare_decimal(expr: &Expr) -> Result<()> {
-    const PLACES: usize = 3;
-    let is_bare = |expr: &Expr| {
-        use ExactNumberInfo::None;
-        matches!(
-            unnested(expr),
-            Expr::Cast { data_type: DataType::Decimal(None) | DataType::Numeric(None), .. }
-        )
-    };
-    let loses_places = match expr {
-        Expr::Cast { expr: value, .. } if is_bare(expr) => text_of(value).is_some_and(|text| {
-            let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
-            places > PLACES || text.contains("E-")
-        }),
-        Expr::BinaryOp { left, op: BinaryOperator::Modulo, right } => is_bare(left) && is_bare(right),
-        Expr::Function(call) => {
-            match (call.name.to_string().to_lowercase().as_str(), arguments(call).as_deref()) {
-                ("round", Some([value, places])) => {
-                    is_bare(value)
-                        && unnested(places).to_string().parse().is_ok_and(|places: usize| places > PLACES)
-                }
-                ("log", Some([base, value])) => is_bare(base) && is_bare(value),
-                _ => false,
-            }
+/// which its drivers count on that. A text is judged here, and anything else is labelled, to be judged by its type.
+/// Of one expression, before those inside it are spelled out.
+pub fn in_bare_decimal(expr: &mut Expr) -> Result<()> {
+    if let Some(text) = cast_to_bare(expr).and_then(|value| text_of(value)) {
+        let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
+        if places > BARE_PLACES || text.contains("E-") {
+            return Err(lost_places());
         }
-        _ => false,
+    }
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryOp { left, op: BinaryOperator::Modulo, right } => vec![left, right],
+        Expr::Function(call) => {
+            let count = match (call.name.to_string().to_lowercase().as_str(), arguments(call).as_deref()) {
+                ("round", Some([_, kept])) => usize::from(
+                    unnested(kept).to_string().parse().is_ok_and(|kept: usize| kept > BARE_PLACES),
+                ),
+                ("log", Some([_, _])) => 2,
+                _ => 0,
+            };
+            let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+            let each = list.args.iter_mut().take(count).filter_map(|arg| match arg {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(arg)) => Some(arg),
+                _ => None,
+            });
+            each.collect()
+        }
+        _ => return Ok(()),
     };
-    let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
-    if loses_places { Err(Error::user("unsupported", message)) } else { Ok(()) }
+    let values: Option<Vec<_>> = operands.into_iter().map(cast_to_bare).collect();
+    values.into_iter().flatten().for_each(|value| label(value, ALL_PLACES.into()));
+    Ok(())
+}
+
+/// What it casts to a DECIMAL with no precision.
+fn cast_to_bare(expr: &mut Expr) -> Option<&mut Expr> {
+    match expr {
+        Expr::Nested(inner) => cast_to_bare(inner),
+        Expr::Cast {
+            expr: value,
+            data_type: DataType::Decimal(ExactNumberInfo::None) | DataType::Numeric(ExactNumberInfo::None),
+            ..
+        } => Some(value),
+        _ => None,
+    }
 }
 
 pub fn in_select(select: &Select) -> Result<()> {

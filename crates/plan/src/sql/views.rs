@@ -54,7 +54,7 @@ impl Expansions {
             .into());
         }
         // Nested, since ORDER BY and OFFSET are prepared otherwise in a subquery.
-        let statement = parse::around("SELECT * FROM (SELECT 1) AS v", parse::query_as_written(&view.sql)?)?;
+        let statement = parse::view(&view.sql)?;
         let (depth, uses, has_lent) = (self.depth + 1, self.uses.clone(), Rc::<Cell<bool>>::default());
         let within = Self { depth, uses, innermost: Some(view.clone()), has_lent: has_lent.clone() };
         let plan = Names::within(Some(snapshot), within).plan(statement).map_err(|error| {
