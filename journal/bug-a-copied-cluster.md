@@ -23,3 +23,6 @@ ports answer to its keys, and takes new ones, so a move changes the URLs too. `t
 A second tester left a worker out of a copy's first start. The copy then took the original's worker for its own, and one of the two stopped with `catalog_forked`.
 So a first start in a new place is of all the nodes, and one that fails does not count: a node that cannot start must be mended, emptied or taken out of
 `cluster.json`. `test_a_copy_of_a_clusters_folder_is_first_started_whole` shows it.
+
+That tester also left an empty folder in the old place of an earlier release's cluster, which then started on empty folders there. It is now each node's own folder
+that shows a move (`test_an_earlier_releases_cluster_that_is_moved_out_*`).

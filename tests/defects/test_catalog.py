@@ -537,6 +537,17 @@ def test_a_cluster_whose_folder_is_moved_has_its_data(up, catalog, made_by):
     assert not former.exists() and count(cluster) == 1000
 
 
+def test_an_earlier_releases_cluster_that_is_moved_out_of_a_folder_has_its_data(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    forget_folder(cluster.dir)
+    former, cluster.dir = cluster.dir, cluster.dir.rename(cluster.folder / "elsewhere")
+    former.mkdir()
+    cluster.manage("up")
+    assert not list(former.iterdir()) and count(cluster) == 1000
+
+
 @contextlib.contextmanager
 def thief(cluster, *flags):
     """A coordinator on a worker's mirror and credentials. The rest of what it needs is the thief's own. Yields how to ask it."""

@@ -138,7 +138,7 @@ impl Manifest {
             let original = Self::as_written(&former).ok().filter(|it| it.token == cluster.token);
             let pids = |of: &Self| of.nodes.iter().map(|node| node.pid).collect::<Vec<_>>();
             let may_have_run = cluster.dir.as_os_str().is_empty()
-                && former.exists()
+                && fs::read_dir(former.join(DATA)).is_ok_and(|mut folders| folders.next().is_some())
                 && original.as_ref().map(pids) != Some(pids(&cluster));
             let original = original.map(|it| Box::new(Self { dir: former.clone(), ..it }));
             Move { from: former, original, may_have_run }
@@ -153,8 +153,12 @@ impl Manifest {
         }
         let usual =
             self.nodes.iter().filter(|node| node.data_dir.ends_with(Path::new(DATA).join(&node.name)));
-        let was_here = |dir: &&Path| dir.join(FILE).exists() || !dir.exists() && now.join(DATA).exists();
-        usual.filter_map(|node| node.data_dir.parent()?.parent()).find(was_here).unwrap_or(now).into()
+        let mut places = usual.filter_map(|node| {
+            let dir = node.data_dir.parent()?.parent()?;
+            let has_come_along = !node.data_dir.exists() && now.join(DATA).join(&node.name).exists();
+            (dir.join(FILE).exists() || has_come_along).then_some(dir)
+        });
+        places.next().unwrap_or(now).into()
     }
 
     fn as_written(dir: &Path) -> Result<Self> {
