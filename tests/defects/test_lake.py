@@ -1218,6 +1218,24 @@ def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up):
     assert cluster.sql("SELECT * FROM t") == [[1]]
 
 
+def test_a_rollback_drops_a_table_that_it_has_corrected_but_none_that_somebody_else_has(up):
+    cluster = up(f"{SMALL} --coordinator-flag=--history-seconds=1")
+    changes = ["UPDATE {} SET n = n + 1", "DELETE FROM {} WHERE n = 2", "ALTER TABLE {} ADD COLUMN z INT", None]
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(postgres(cluster)) for _ in changes]
+        for n, (connection, theirs) in enumerate(zip(connections, changes)):
+            connection.execute(f"BEGIN; CREATE TABLE t{n} AS SELECT 1 AS n UNION ALL SELECT 5")
+            connection.execute(f"UPDATE t{n} SET n = 2 WHERE n = 1")
+            if theirs:
+                cluster.sql(theirs.format(f"t{n}"))
+        # The history need not have the change any more.
+        time.sleep(4)
+        for connection, theirs in zip(connections, changes):
+            with pytest.raises(psycopg.Error, match="not rolled back") if theirs else contextlib.nullcontext():
+                connection.execute("ROLLBACK")
+    assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["t0", "t1", "t2"]
+
+
 def test_a_rollback_drops_no_table_that_somebody_else_has_made(up):
     """It is a race, so there are many tries."""
     cluster = up(SMALL)

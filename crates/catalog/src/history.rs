@@ -68,6 +68,51 @@ pub struct RestoredReceipt {
     pub digest: u128,
 }
 
+/// A table that one client has made, and what that client has done to it since.
+pub struct OwnTable {
+    name: String,
+    id: u64,
+    /// The ids of the loads that it has sent.
+    loads: Vec<String>,
+    /// The table's, after the last of its changes that has ended.
+    mark: u64,
+    /// Of a change that may not have ended: a version from before it, and whether it is a correction.
+    changing: Option<(u64, bool)>,
+}
+
+impl OwnTable {
+    /// Made empty, or by this load.
+    pub fn new(name: &str, id: u64, load_id: Option<&str>) -> Self {
+        let (loads, changing) = (Vec::from_iter(load_id.map(String::from)), load_id.map(|_| (id, false)));
+        Self { name: name.into(), id, loads, mark: 0, changing }
+    }
+
+    pub fn name(&self) -> &String {
+        &self.name
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Comes before a load with this id, or else a correction.
+    pub fn begin_change(&mut self, history: &History, load_id: Option<&str>) {
+        self.end_change(history);
+        if history.has_only(self) {
+            self.changing = Some((history.latest().version, load_id.is_none()));
+        }
+        self.loads.extend(load_id.map(String::from));
+    }
+
+    /// From now on the mark speaks for it, which outlasts the history.
+    pub fn end_change(&mut self, history: &History) {
+        if history.has_only(self) {
+            self.mark = history.latest().tables[&self.name].last_loads[0];
+        }
+        self.changing = None;
+    }
+}
+
 /// What outlives every version. Receipts are kept for as long as their table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lasting {
@@ -292,11 +337,19 @@ impl History {
         times > usize::from(since >= self.oldest())
     }
 
-    /// Whether the table with this id has this name, and no load but these.
-    pub fn has_only(&self, table: &str, id: u64, loads: &[String]) -> bool {
-        let own = || loads.iter().filter(|load| self.receipt(table, load).is_some()).count();
-        self.latest().tables.get(table).is_some_and(|table| table.id == id)
-            && self.receipts_of(id, u64::MAX).count() == own()
+    /// Whether the table still has its name, and has had no change but its maker's.
+    pub fn has_only(&self, OwnTable { name, id, loads, mark, changing }: &OwnTable) -> bool {
+        let Some(table) = self.latest().tables.get(name).filter(|table| table.id == *id) else {
+            return false;
+        };
+        let own_loads = loads.iter().filter(|load| self.receipt(name, load).is_some()).count();
+        let is_own_change = |(since, corrects): (u64, bool)| {
+            let revisions = self.after(since).filter_map(|version| version.revision.as_deref());
+            revisions.filter(|it| it.table_id == *id && it.load_id.is_none()).count() <= usize::from(corrects)
+        };
+        self.receipts_of(*id, u64::MAX).count() == own_loads
+            && table.retention.is_none()
+            && (table.last_loads[0] == *mark || changing.is_some_and(is_own_change))
     }
 
     /// Of the loads that a table had by some version.

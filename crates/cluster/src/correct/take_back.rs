@@ -1,18 +1,17 @@
 //! Taking back what a PostgreSQL client's transaction has added. Others could see it meanwhile, and nothing of theirs may go with it.
 
-use ballpark_catalog::{Change, History, Snapshot, View};
+use ballpark_catalog::{Change, History, OwnTable, Snapshot, View};
 use ballpark_error::{Error, Result};
 
 use crate::Coordinator;
 
 impl Coordinator {
-    /// Drops the table with this id, if it has had no load but these.
-    pub async fn take_back_table(&self, name: &str, id: u64, loads: &[String]) -> Result<()> {
-        if self.catalog.latest().await?.tables.values().all(|table| table.id != id) {
+    /// Drops the table, unless somebody else has changed it.
+    pub async fn take_back_table(&self, own: &OwnTable) -> Result<()> {
+        if self.catalog.latest().await?.tables.values().all(|table| table.id != own.id()) {
             return Ok(());
         }
-        self.drop_if(Change::DropTable { name: name.into() }, |history| history.has_only(name, id, loads))
-            .await
+        self.drop_if(Change::DropTable { name: own.name().clone() }, |history| history.has_only(own)).await
     }
 
     /// It was not there at version `since`, and may never have been made.
@@ -37,7 +36,7 @@ impl Coordinator {
     /// Of a table that this load was to make.
     pub async fn take_back_table_of(&self, name: &str, load_id: &str) -> Result<()> {
         let Some((_, id)) = self.withdraw(name, load_id).await? else { return Ok(()) };
-        self.take_back_table(name, id, &[load_id.into()]).await
+        self.take_back_table(&OwnTable::new(name, id, Some(load_id))).await
     }
 
     /// The present name and the id of the table that has had the load. If none has, none will, though its commit was under way.

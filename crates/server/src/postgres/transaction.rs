@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ballpark_catalog::{Change, View};
+use ballpark_catalog::{Change, OwnTable, View};
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
@@ -27,12 +27,7 @@ pub struct Transaction {
 }
 
 enum Added {
-    /// With the ids of the loads that the transaction has sent it.
-    Table {
-        name: String,
-        id: u64,
-        loads: Vec<String>,
-    },
+    Table(OwnTable),
     /// One that this load was to make, and may have made, though it failed.
     TableOfLoad {
         name: String,
@@ -57,16 +52,17 @@ pub enum Effect {
     NewTableWithRows(String),
     NewView(String, View, u64),
     NewRows(String),
-    /// It corrects or drops a table that the transaction has made, and that nobody else has loaded.
-    OfOwnTable,
+    /// It corrects or drops a table that the transaction has made, and that nobody else has changed.
+    OfOwnTable(String),
     Lasting,
 }
 
 impl Transaction {
     pub fn effect(&self, statement: &Statement, gateway: &Gateway) -> Effect {
         let now = gateway.coordinator.catalog.known();
-        let of_table =
-            |name: &str| if self.owns(name, gateway) { Effect::OfOwnTable } else { Effect::Lasting };
+        let of_table = |name: &str| {
+            if self.owns(name, gateway) { Effect::OfOwnTable(name.into()) } else { Effect::Lasting }
+        };
         match statement {
             Statement::CreateTable { name, .. } if now.tables.contains_key(name) => Effect::None,
             Statement::CreateTable { name, .. } => Effect::NewTable(name.clone()),
@@ -90,9 +86,9 @@ impl Transaction {
 
     fn owns(&self, table: &str, gateway: &Gateway) -> bool {
         let history = gateway.coordinator.catalog.referenced();
-        self.added.iter().any(|added| {
-            matches!(added, Added::Table { name, id, loads } if name == table && history.has_only(name, *id, loads))
-        })
+        self.added
+            .iter()
+            .any(|added| matches!(added, Added::Table(own) if own.name() == table && history.has_only(own)))
     }
 
     /// After BEGIN, a transaction may stay open for hours, which is longer than rows can be taken back for.
@@ -121,18 +117,13 @@ impl Transaction {
         running: impl Future<Output = Result<(T, String)>>,
     ) -> Result<(T, String)> {
         match effect {
-            Effect::None | Effect::OfOwnTable => running.await,
+            Effect::None => running.await,
+            Effect::OfOwnTable(table) => self.change_own(&table, None, gateway, running).await,
+            Effect::NewRows(table) if self.owns(&table, gateway) => {
+                self.change_own(&table, Some(load_id), gateway, running).await
+            }
             // Rows may be in though the statement fails, as when it is cancelled.
             Effect::NewRows(table) => {
-                let is_own = self.owns(&table, gateway);
-                let own = self
-                    .added
-                    .iter_mut()
-                    .rfind(|it| matches!(it, Added::Table { name, .. } if *name == table));
-                if let Some(Added::Table { loads, .. }) = own.filter(|_| is_own) {
-                    loads.push(load_id.into());
-                    return running.await;
-                }
                 self.added.push(Added::Rows { table, load_id: load_id.into() });
                 running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))
             }
@@ -142,7 +133,7 @@ impl Transaction {
                 if words == format!("created {name}")
                     && let Some(table) = gateway.coordinator.catalog.known().tables.get(&name)
                 {
-                    self.added.push(Added::Table { name, id: table.id, loads: Vec::new() });
+                    self.added.push(Added::Table(OwnTable::new(&name, table.id, None)));
                 }
                 Ok((done, words))
             }
@@ -152,9 +143,10 @@ impl Transaction {
                     running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))?;
                 let history = gateway.coordinator.catalog.referenced();
                 if let Some(table) = history.receipt(&name, load_id).and(history.latest().tables.get(&name)) {
-                    let id = table.id;
+                    let mut own = OwnTable::new(&name, table.id, Some(load_id));
+                    own.end_change(&history);
                     self.added.pop();
-                    self.added.push(Added::Table { name, id, loads: vec![load_id.into()] });
+                    self.added.push(Added::Table(own));
                 }
                 Ok(done)
             }
@@ -185,6 +177,26 @@ impl Transaction {
         }
     }
 
+    async fn change_own<T>(
+        &mut self,
+        table: &str,
+        load_id: Option<&str>,
+        gateway: &Gateway,
+        running: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let own = self.added.iter_mut().rev().find_map(|added| match added {
+            Added::Table(own) if own.name() == table => Some(own),
+            _ => None,
+        });
+        let (catalog, Some(own)) = (&gateway.coordinator.catalog, own) else { return running.await };
+        own.begin_change(&catalog.referenced(), load_id);
+        let outcome = running.await;
+        if outcome.as_ref().err().is_none_or(changed_nothing) {
+            own.end_change(&catalog.referenced());
+        }
+        outcome
+    }
+
     /// Fails if anything stays.
     pub async fn take_back(self, gateway: &Gateway, caller: &Caller) -> Result<()> {
         let mut outcome = match self.has_lasting_change {
@@ -192,10 +204,12 @@ impl Transaction {
             false => Ok(()),
         };
         for added in self.added.iter().rev() {
-            let (Added::Table { name, .. }
-            | Added::TableOfLoad { name, .. }
-            | Added::View { name, .. }
-            | Added::Rows { table: name, .. }) = added;
+            let name = match added {
+                Added::Table(own) => own.name(),
+                Added::TableOfLoad { name, .. }
+                | Added::View { name, .. }
+                | Added::Rows { table: name, .. } => name,
+            };
             let mut audit = gateway.audit(caller, "rollback", name);
             match audit.of(added.take_back(gateway)).await {
                 // Each of the rest would wait as long.
@@ -211,7 +225,7 @@ impl Added {
     async fn take_back(&self, gateway: &Gateway) -> Result<()> {
         let coordinator = &gateway.coordinator;
         match self {
-            Self::Table { name, id, loads } => coordinator.take_back_table(name, *id, loads).await,
+            Self::Table(own) => coordinator.take_back_table(own).await,
             Self::TableOfLoad { name, load_id } => coordinator.take_back_table_of(name, load_id).await,
             Self::View { name, view, since } => coordinator.take_back_view(name, view, *since).await,
             Self::Rows { table, load_id } => coordinator.take_back_rows(table, load_id).await,

@@ -1,0 +1,16 @@
+# A rollback dropped a table that another client had corrected
+
+**How it showed.** A transaction made a table, another client's UPDATE, DELETE or ALTER of it was acknowledged, and ROLLBACK dropped it and reported success.
+
+**Found by.** An engineer who tried to break [the fix for tables](bug-a-rollback-and-a-race.md).
+
+**Cause.** A table counted as untouched if it had no receipt of another's load. Corrections have no receipts.
+
+**Fix.** The transaction notes the table's mark after each of its own changes (`OwnTable`), and drops it only with that mark and no retention. For a change that is
+under way, or was cancelled, the history's corrections are counted.
+
+**Test.** `test_a_rollback_drops_a_table_that_it_has_corrected_*` in tests/defects/test_lake.py.
+
+**Cost.** None. Another's correction is still taken for the transaction's own if it lands during one of those that changes no row.
+
+**Who tried to break it.** Nobody yet.
