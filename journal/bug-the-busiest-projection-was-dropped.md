@@ -6,10 +6,13 @@
 
 **Cause.** When the projections outgrew their budget, the last in the advisor's order went, whatever was lost. One that did not serve every wish for its table came last, so a single new column was enough.
 
-**Fix.** Those go first whose queries would lose least. A new one is then weighed against all that it displaces besides.
+**Fix.** Those go first whose wishes are worth least, whether or not they are being asked just now. A new one is then weighed against all that it displaces besides.
 
-**Test.** `when_the_budget_shrinks_the_projection_goes_that_is_least_missed`, in `projection/advisor.rs`.
+**Test.** `when_the_budget_shrinks_the_projection_goes_that_is_least_missed` and `a_lull_does_not_make_a_projection_the_least_missed`, in `projection/advisor.rs`.
 
 **Cost.** None.
 
-**Who tried to break it.** A tester who did not write it shrank the budget of a real cluster by dropping tables. The large projection stayed while it was being asked. After a lull of 7 s it went for a small one, and was then built again, which had not happened before this fix.
+**What is left.** At `1b2a36c`, on six crowded cores, that run of `rush` dropped no projection, but **still failed `usable_in_time`**, with a p99 of 20 s. Its first build took some four minutes behind the analysts,
+and 916 of the 928 waits over 5 s began in the first five. From then on the median was 0.2 to 0.4 s.
+
+**Who tried to break it.** A tester who did not write it shrank the budget of a real cluster by dropping tables. The large projection stayed while it was being asked. After a lull of 7 s it went for a small one, and was then built again, which had not happened before this fix. That is mended: wishes count whether or not they are being asked.

@@ -10,6 +10,7 @@
 //! A projection that gives way serves nobody until the next is built, which on a busy cluster takes minutes that the cluster
 //! may not be able to bear. So while its queries are being asked, it gives way only for wishes that are worth more than they.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
@@ -87,8 +88,9 @@ impl Advisor {
         };
         kept.sort_by_key(|it| wanted(it).unwrap_or(usize::MAX));
         // If they have outgrown the budget nothing is gained, so it is the least missed that go.
-        let by_loss =
-            kept.iter().copied().sorted_by(|a, b| loss(&[b], demand).total_cmp(&loss(&[a], demand)));
+        let by_loss = kept.iter().copied().sorted_by(|a, b| {
+            usefulness(b, demand).partial_cmp(&usefulness(a, demand)).unwrap_or(Ordering::Equal)
+        });
         let too_large = self.displaced(&by_loss.collect_vec(), &[], budget, snapshot);
         kept.retain(|it| !too_large.iter().any(|other| other.name == it.name));
         let mut created = Vec::new();
@@ -226,6 +228,12 @@ fn loss(displaced: &[&Projection], demand: &Report) -> f64 {
     let asked = demand.wishes.iter().filter(|(_, wanted)| wanted.idle < SETTLED_AFTER);
     let served = asked.filter(|(wish, _)| displaced.iter().any(|it| serves(&it.definition, wish)));
     served.map(|(_, wanted)| wanted.worth(true)).sum()
+}
+
+/// The worth of all the wishes that it serves, though they may be in a lull. Where that is forgotten, their askings decide.
+fn usefulness(projection: &Projection, demand: &Report) -> (f64, f64) {
+    let served = demand.wishes.iter().filter(|(wish, _)| serves(&projection.definition, wish));
+    served.fold((0.0, 0.0), |(worth, askings), (_, it)| (worth + it.worth(true), askings + it.askings))
 }
 
 fn is_wider(new: &ProjectionDefinition, old: &Projection) -> bool {
@@ -440,6 +448,20 @@ mod tests {
         assert_eq!(script.after(7), ["e"]);
         assert_eq!(script.ask("abc", 100.0, 100.0).after(7).len(), 2);
         assert_eq!(script.ask("d", 5.0, 3.0).after(7).len(), 2);
+        script.advisor.options.budget *= 0.8;
+        assert!((0..60).all(|_| script.after(1) == ["abc"]));
+    }
+
+    #[test]
+    fn a_lull_does_not_make_a_projection_the_least_missed() {
+        let mut script = Script { is_busy: true, ..Script::with_room_for(7) };
+        let (wish, wanted) = script.ask("e", 5.0, 1.0).demand.wishes.drain().next().unwrap();
+        script.ask("abc", 100.0, 100.0).demand.wishes.values_mut().for_each(|it| it.idle = 2 * SETTLED_AFTER);
+        script
+            .demand
+            .wishes
+            .insert(ProjectionDefinition { shard_key: Some((0, "e".into())), ..wish }, wanted);
+        assert_eq!(script.after(7).len(), 2);
         script.advisor.options.budget *= 0.8;
         assert!((0..60).all(|_| script.after(1) == ["abc"]));
     }
