@@ -13,4 +13,4 @@ It also stopped without the idle depots of a zone that was in focus, and without
 
 **Cost.** While a key of the small table has not been met, a nested query that filters such groups by an estimate runs to its exact answer, though the filter may be harmless. So does a focus beside a second key.
 
-**Who tried to break it.** A tester who did not write it tried some 45 more shapes. Ranks, offsets and focuses held. It still stopped with the wrong rows where a filter compared with a mean of all the groups, where one came after a full `LIMIT` (in one case only since this fix), and where the groups were joined to larger ones.
+**Who tried to break it.** A tester who did not write it tried some 45 more shapes. Ranks, offsets and focuses held. It still stopped with the wrong rows where a filter compared with a mean of all the groups, where one came after a full `LIMIT` (in one case only since this fix), and where the groups were joined to larger ones. [The picks](bug-a-pick-by-a-mean-without-idle-groups.md) and [the joins](bug-a-large-row-with-an-idle-partner.md) are mended.

@@ -802,6 +802,33 @@ def test_a_left_join_does_not_stop_where_groups_without_a_partner_are_large_name
     assert stops(f"SELECT d.depot, COUNT(revenue) {rows} LEFT JOIN days y ON y.day = s.day AND y.day > 5 GROUP BY 1")
 
 
+def test_a_query_does_not_stop_on_rows_that_were_picked_by_a_mean_without_the_idle_groups(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT (i % 30)::INT AS depot, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
+    cluster.load("depots", "SELECT range::INT AS depot FROM range(40)")
+    cluster.load("busy", "SELECT range::INT AS depot FROM range(30)")
+
+    def stopping(depots):
+        counts = f"(SELECT d.depot, COUNT(revenue) AS n FROM {depots} d LEFT JOIN shipments s ON s.depot = d.depot GROUP BY 1)"
+        totals, mean = "SELECT depot, SUM(revenue) FROM shipments GROUP BY 1", f"(SELECT AVG(n) FROM {counts})"
+        busiest = f"SELECT depot, n FROM (SELECT *, AVG(n) OVER () AS mean FROM {counts} ORDER BY n DESC LIMIT 5) WHERE n < 1.1 * mean"
+        nearest = f"SELECT depot, total FROM (SELECT depot, SUM(revenue) AS total, ABS(depot * 3000 - {mean}) AS gap FROM shipments GROUP BY 1 ORDER BY gap LIMIT 3)"
+        queries = [f"{totals} HAVING COUNT(*) < 1.1 * {mean}", busiest, f"{busiest} LIMIT 10", nearest]
+        return [stop(cluster, sql, until=0.1, seed=1) is not None for sql in queries]
+
+    assert (stopping("depots"), stopping("busy")) == ([False] * 4, [True] * 4)
+
+
+def test_a_join_does_not_stop_without_a_large_row_whose_partner_is_an_idle_group(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT LEAST(i % 50, 29)::INT AS depot, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
+    cluster.load("depots", "SELECT range::INT AS depot, (range - 5)::INT AS feeds FROM range(40)")
+    counts = "(SELECT feeds, COUNT(revenue) AS n FROM depots d LEFT JOIN shipments s ON s.depot = d.depot GROUP BY 1)"
+    totals = "(SELECT depot, SUM(revenue) AS total FROM shipments GROUP BY 1)"
+    for rest in (f"JOIN {counts} ON feeds = depot", f"WHERE depot IN (SELECT feeds FROM {counts})"):
+        assert 29 in [row[0] for row in cluster.last(f"SELECT depot, total FROM {totals} {rest}", until=0.1, seed=1)["rows"]], rest
+
+
 @pytest.mark.apart
 def test_a_round_that_began_in_one_outage_narrows_nothing_in_the_next(up):
     cluster = up(SMALL)

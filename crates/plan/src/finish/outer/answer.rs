@@ -103,7 +103,7 @@ impl Context {
         let may_matter =
             |it: Unmatched| relation.is_picked || it.may_be_among(asked.largest.count(), sizes());
         let lacks_an_empty_group =
-            !(relation.is_complete() || relation.is_full) && relation.context.unmatched().any(may_matter);
+            !(has_all_rows || relation.is_full) && relation.context.unmatched().any(may_matter);
         let are_largest = !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);

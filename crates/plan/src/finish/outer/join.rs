@@ -102,6 +102,11 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     let pair_of: UInt32Array = joined.iter().map(|it| it.1).collect();
     both.picks.extend(picks.into_iter().map(|(pick, _)| (pick, pair_of.clone())));
     both.is_picked |= is_picked;
+    if left.is_sampled && right.is_sampled && !both.is_complete() && both.context.unmatched().next().is_some()
+    {
+        // A row that lacks an empty group is as large as its other half.
+        both.may_be_outranked.fill(true);
+    }
     // No comparison of a pair tells how narrowly such a key found its partner, or a row escaped an anti join.
     let is_anti = only.is_some() && is_kept != [false; 2];
     if !provisional_keys.is_empty() || is_anti && is_picked {

@@ -34,7 +34,7 @@ pub struct Relation {
     pub keys: Option<Vec<Key>>,
     /// Whether estimates have decided which rows it has.
     pub is_picked: bool,
-    /// Whether a LIMIT leaves no room for more, with rows that nothing else had picked.
+    /// Whether a LIMIT leaves no room for more, with rows that nothing else has picked, before or since.
     pub is_full: bool,
     /// Each with the row that every one of ours was when it was picked.
     pub picks: Vec<(Pick, UInt32Array)>,
@@ -262,7 +262,7 @@ impl Relation {
     pub fn passing(&mut self, predicate: &Expr) -> Planned<UInt32Array> {
         let outcome = self.evaluate(predicate)?;
         if !outcome.is_certain() {
-            self.is_picked = true;
+            (self.is_picked, self.is_full) = (true, false);
             tests_in(predicate).into_iter().try_for_each(|test| self.note_tested(test))?;
         }
         Ok(passed(&outcome).iter().positions(|&passed| passed).map(|row| row as u32).collect())
@@ -304,7 +304,11 @@ impl Relation {
     pub fn sort(mut self, by: &[SortExpr], fetch: Option<usize>) -> Planned<Self> {
         let keys: Vec<_> = by.iter().map(|by| self.evaluate(&by.expr)).try_collect()?;
         let rows = in_order(keys.iter().zip(by.iter().map(options)), self.rows())?;
-        let may_lack_empty = self.context.unmatched().next().is_some() && !self.is_complete();
+        // Even if all its own rows are there, they may be ordered by a mean of groups that are not.
+        let is_sound =
+            |key: &Column| key.is_certain() || key.estimated().is_some_and(|it| it.total.is_some());
+        let may_lack_empty =
+            self.context.unmatched().next().is_some() && !(self.is_complete() && keys.iter().all(is_sound));
         if let Some((key, by)) = keys.iter().zip(by).next().filter(|_| fetch.is_some() && may_lack_empty) {
             // The total of an empty group is zero or NULL. Anything else may be whatever its expression makes of those.
             // So may a total from the other side of a join.
