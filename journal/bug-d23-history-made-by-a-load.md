@@ -2,6 +2,8 @@
 
 **How it showed.** An admin loaded a file into `query_history` while there was none. All later entries became rows of NULLs.
 
+**Found by.** The engineer who tried to break [an earlier fix](bug-d23-history-after-alter.md).
+
 **Cause.** Only statements were checked.
 
 **Fix.** So is a load that creates the table.
@@ -10,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, staged and published rows of other columns under that name, as an admin and as a loader. All were refused, and the history kept its rows.

@@ -10,4 +10,4 @@
 
 **Cost.** Asking about another user is refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, asked as a reader about a closed table, a missing one, a view in three spellings, the schema and another user. Each answer was right, or refused.

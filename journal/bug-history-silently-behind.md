@@ -11,4 +11,4 @@ hold back the first line, and for a coordinator that is down no wait is enough.
 
 **Cost.** Each view's SQL is parsed once more on each coordinator.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, read the history through views, and with a coordinator paused, by HTTP, a PostgreSQL query, COPY and a cursor. Those had the rows or the notice, but for [a view with a quote in its name](bug-names-spelt-otherwise.md), which is fixed. A CREATE TABLE AS of it over PostgreSQL had no notice. Flight was not tried.

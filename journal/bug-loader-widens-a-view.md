@@ -14,4 +14,4 @@ Correcting, replacing and renaming already took an admin.
 **Cost.** Availability: such loads are refused until an admin changes the grants, as the refusal advises. That is so even where the table could
 not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made, or by a load then under way, count.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, named the table in the view in 18 ways, of which nine are accepted, and as a loader tried inserts and loads under other spellings, a rename, a view in its place, the loader's own view as the filter, and a closed view between. No view showed more.

@@ -10,4 +10,4 @@
 
 **Cost.** None. EXPLAIN still has the stored names of the columns that the view shows.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, sent 25 statements as a reader of such views: plans of joins, windows and nested queries, swapped names, and ways to a column that is left out. None gave the table's name or a hidden value.

@@ -2,6 +2,8 @@
 
 **How it showed.** A refused COPY, a request for a closed table's schema, and SQL that was too long over PostgreSQL or in an export left no row.
 
+**Found by.** The engineer who tried to break [an earlier fix](bug-s24-refusals-not-recorded.md).
+
 **Cause.** They were refused before the record began.
 
 **Fix.** They are recorded.
@@ -10,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A third engineer, who did not write it, made ten refused requests by HTTP and PostgreSQL. Nine left a row. A cursor that is declared for a DELETE, and so is never run, left none.

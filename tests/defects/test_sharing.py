@@ -664,6 +664,84 @@ def test_what_is_written_once_and_copied_for_each_use_cannot_take_a_coordinators
         cluster.check(f"SELECT x IN ({keys}) AS a, COUNT(*) OVER w FROM t GROUP BY 1 HAVING a WINDOW w AS () ORDER BY a")
 
 
+@pytest.mark.apart
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT ON ({aliases}) {item} FROM t",
+        "SELECT {item} FROM t GROUP BY {nested}",
+        "SELECT {item} FROM t GROUP BY {signed}",
+        "SELECT {item}, COUNT(*) FROM t GROUP BY CUBE (1, x, x + 1, x + 2, x + 3, x + 4, x + 5, x + 6)",
+        "SELECT * FROM (SELECT {item} FROM t) s WHERE COALESCE({aliases}) = 1",
+    ],
+)
+def test_no_other_way_to_name_a_long_expression_takes_a_coordinators_memory(up, sql):
+    cluster = up(SMALL)
+    resource.prlimit(cluster.nodes["coordinator-0"]["pid"], resource.RLIMIT_DATA, (4 << 30, 4 << 30))
+    cluster.load("t", "SELECT 1 AS x")
+    item = f"CASE WHEN x IN ({','.join(map(str, range(20_000)))}) THEN 1 END AS a"
+    aliases, nested, signed = (",".join([key] * 900) for key in ["a", "(1)", "+1"])
+    with killed_afterwards(cluster):
+        sql = sql.format(item=item, aliases=aliases, nested=nested, signed=signed)
+        assert "too_large" in ask(cluster, sql, cluster.tokens["reader"])
+        assert peak_mib(cluster) < 512
+        cluster.check(f"SELECT a, SUM(a), MIN(a + 1) FROM (SELECT {item} FROM t) s WHERE a > 0 GROUP BY a")
+
+
+MEGABYTES = "SELECT repeat('x', 1000) || id FROM t LIMIT {}000"
+
+
+@pytest.mark.apart
+def test_one_readers_cursors_cannot_take_a_coordinators_memory(up):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
+    reader, opened = cluster.tokens["reader"], []
+    with contextlib.ExitStack() as held:
+        for _ in range(50):
+            db = held.enter_context(contextlib.closing(postgres(cluster, reader, autocommit=False)))
+            with contextlib.suppress(psycopg.OperationalError):
+                for name in range(16):
+                    db.execute(f"DECLARE c{name} CURSOR FOR {MEGABYTES.format(1)}")
+                opened.append(db)
+        assert peak_mib(cluster) < 512
+        assert len(opened[0].execute("FETCH ALL FROM c0").fetchall()) == 1000
+        with postgres(cluster, cluster.token, autocommit=False) as other:
+            other.execute(f"DECLARE c CURSOR FOR {MEGABYTES.format(1)}")
+
+    def declares():
+        with contextlib.suppress(psycopg.OperationalError), postgres(cluster, reader, autocommit=False) as db:
+            return db.execute(f"DECLARE c CURSOR FOR {MEGABYTES.format(1)}") is not None
+
+    eventually(declares)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_answers_that_one_reader_leaves_unread_cannot_take_a_coordinators_memory(up):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
+    with contextlib.ExitStack() as held, killed_afterwards(cluster):
+        for _ in range(400):
+            db = held.enter_context(contextlib.closing(postgres(cluster, cluster.tokens["reader"])))
+            db.pgconn.send_query(";".join([MEGABYTES.format(1)] * 12).encode())
+            time.sleep(0.1)
+            assert peak_mib(cluster) < 512
+
+
+def test_a_view_with_a_quote_in_its_name_has_the_latest_history(up):
+    cluster = up(ONE)
+    eventually(lambda: isinstance(ask(cluster, "SELECT 1 FROM query_history"), list))
+    cluster.sql('CREATE VIEW "a""b" AS SELECT * FROM query_history')
+    cluster.sql("SELECT 777")
+    eventually(lambda: cluster.sql("""SELECT COUNT(*) FROM "a""b" WHERE statement = 'SELECT 777'""") == [[1]], 20)
+
+
+def test_a_revoke_with_a_prefix_in_capitals_does_not_pass_for_done(up):
+    cluster = with_payroll(up)
+    cluster.sql('GRANT SELECT ON payroll TO "user:reader"')
+    assert "would take nothing" in ask(cluster, 'REVOKE SELECT ON payroll FROM "USER:reader"')
+
+
 def field(number, data):
     """Of a protocol buffer."""
 

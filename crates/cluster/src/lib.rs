@@ -21,6 +21,7 @@ mod worker;
 
 pub use access::history::HistoryEntry;
 pub use access::{Caller, Role};
+pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;

@@ -24,6 +24,7 @@
 mod answer;
 mod attempt;
 mod local;
+mod mapped;
 mod members;
 mod node;
 mod optimize;
@@ -45,6 +46,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 
 pub use self::local::execute_here;
+pub use self::mapped::{checked, checked_pieces, checked_rows, ranges_to_check, unmapped_bytes};
 pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, routes};
 pub use self::physical::trusted_rules;
 pub use self::query::{Lanes, run, store};

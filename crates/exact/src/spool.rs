@@ -1,7 +1,7 @@
 //! An answer that is too large for memory, as one batch whose columns are views of files.
 //!
-//! The kernel reads the files back as fast as the client takes the rows, so nothing that handles an answer need know
-//! where it lies. Only its bitmaps stay in memory, at a bit for each NULL-able cell.
+//! The kernel reads the files back as fast as the client takes the rows, and whoever needs their values checks
+//! them as they are read (`mapped`). Only its bitmaps stay in memory, at a bit for each NULL-able cell.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -16,15 +16,13 @@ use arrow::buffer::Buffer;
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_error::Result;
-use bytes::Bytes;
-use memmap2::Mmap;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::node::{Spill, damaged_spill};
+use crate::mapped::{self, BLOCK_BYTES};
+use crate::node::Spill;
 
 /// A longer text lies in a buffer, and not in its view.
 const INLINE_BYTES: u32 = 12;
-const CHECKED_AT_ONCE: usize = 8 << 20;
 
 pub struct Spool<'a> {
     schema: SchemaRef,
@@ -134,29 +132,33 @@ impl Column {
 struct Appended {
     file: BufWriter<File>,
     bytes: usize,
-    written: Box<Xxh3Default>,
+    /// Of each whole block, and of what has been written since.
+    checksums: (Vec<u64>, Box<Xxh3Default>),
 }
 
 impl Appended {
     fn new(disk: &Spill) -> Result<Self> {
-        Ok(Self { file: BufWriter::new(disk.unnamed_file()?), bytes: 0, written: Box::default() })
+        Ok(Self { file: BufWriter::new(disk.unnamed_file()?), bytes: 0, checksums: Default::default() })
     }
 
-    fn push(&mut self, bytes: &[u8]) -> Result<Range<usize>> {
+    fn push(&mut self, mut bytes: &[u8]) -> Result<Range<usize>> {
         self.file.write_all(bytes)?;
-        self.written.update(bytes);
-        self.bytes += bytes.len();
-        Ok(self.bytes - bytes.len()..self.bytes)
+        let (start, (whole, open)) = (self.bytes, &mut self.checksums);
+        while !bytes.is_empty() {
+            let (part, rest) = bytes.split_at(bytes.len().min(BLOCK_BYTES - self.bytes % BLOCK_BYTES));
+            open.update(part);
+            (bytes, self.bytes) = (rest, self.bytes + part.len());
+            if self.bytes.is_multiple_of(BLOCK_BYTES) {
+                whole.push(open.digest());
+                open.reset();
+            }
+        }
+        Ok(start..self.bytes)
     }
 
-    /// It is checked once, before the answer counts as exact.
     fn mapped(self) -> Result<Buffer> {
-        let file = self.file.into_inner().map_err(|error| error.into_error())?;
-        // SAFETY: the file has no name, so nothing else can change it.
-        let (bytes, mut read) = (Bytes::from_owner(unsafe { Mmap::map(&file)? }), Xxh3Default::new());
-        bytes
-            .chunks(CHECKED_AT_ONCE)
-            .try_for_each(|part| ballpark_memory::carry_on().map(|()| read.update(part)))?;
-        if read.digest() == self.written.digest() { Ok(bytes.into()) } else { Err(damaged_spill()) }
+        let (mut checksums, open) = self.checksums;
+        checksums.extend((!self.bytes.is_multiple_of(BLOCK_BYTES)).then(|| open.digest()));
+        mapped::map(&self.file.into_inner().map_err(|error| error.into_error())?, checksums)
     }
 }

@@ -13,6 +13,7 @@ use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::list::VERSION_MARK;
 use crate::store::{changed, failure, is_remote, store_of, wait};
@@ -22,6 +23,8 @@ use crate::{File, bad_file};
 pub const READING_BLOCK: u64 = 4 << 20;
 /// For a look at a file's footer or first rows.
 pub const GLANCING_BLOCK: u64 = 512 << 10;
+/// A temporary copy has a checksum for each of these.
+pub const CHECKED_BLOCK: usize = 16 << 10;
 const KEPT_BYTES: u64 = 192 << 20;
 
 pub struct Object {
@@ -36,6 +39,7 @@ pub struct Object {
 
 enum Place {
     Local(std::fs::File),
+    Copied { file: std::fs::File, checksums: Arc<[u64]> },
     Remote { store: Arc<dyn ObjectStore>, key: Path, block: AtomicU64, blocks: Cache<Range<u64>, Bytes> },
 }
 
@@ -46,6 +50,9 @@ impl Object {
             let blocks = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(KEPT_BYTES);
             let blocks = blocks.weigher(|_, block: &Bytes| block.len() as u32);
             Place::Remote { store, key, block: block.into(), blocks: blocks.build() }
+        } else if !file.checksums.is_empty() {
+            let checksums = file.checksums.clone();
+            Place::Copied { file: std::fs::File::open(&file.place).map_err(bad_file)?, checksums }
         } else {
             Place::Local(std::fs::File::open(&file.place).map_err(bad_file)?)
         };
@@ -84,6 +91,17 @@ impl Object {
                 0 => Err(changed()),
                 read => Ok(read),
             },
+            Place::Copied { file, checksums } => {
+                let (offset, size) = (offset as usize, self.bytes as usize);
+                let blocks = offset / CHECKED_BLOCK..(offset + wanted).div_ceil(CHECKED_BLOCK);
+                let start = blocks.start * CHECKED_BLOCK;
+                let mut whole = vec![0; size.min(blocks.end * CHECKED_BLOCK) - start];
+                file.read_exact_at(&mut whole, start as u64).map_err(bad_file)?;
+                if !whole.chunks(CHECKED_BLOCK).map(xxh3_64).eq(checksums[blocks].iter().copied()) {
+                    return Err(bad_file("a disk damaged its temporary copy (see TMPDIR); load it again"));
+                }
+                Ok((&whole[offset - start..]).read(&mut buffer[..wanted])?)
+            }
             Place::Remote { store, key, block, blocks } => {
                 let block = block.load(Ordering::Relaxed);
                 let start = offset - offset % block;

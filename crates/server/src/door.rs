@@ -47,6 +47,8 @@ pub struct Door {
     by_user: Mutex<HashMap<String, usize>>,
     /// The bytes that each user's requests hold.
     held: Mutex<HashMap<String, usize>>,
+    /// The same of the rows that each user's cursors have yet to give.
+    unfetched: Mutex<HashMap<String, usize>>,
     /// With so many guests, the places are nearly gone.
     crowd: usize,
     closing: CancellationToken,
@@ -118,6 +120,41 @@ impl Drop for Held {
     }
 }
 
+/// The rows that one connection's cursors keep in memory.
+pub struct Unfetched {
+    door: Arc<Door>,
+    user: String,
+    bytes: usize,
+}
+
+impl Unfetched {
+    /// It fails only to grow when its user is over the limit already, so one answer of any size can be fetched in parts.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let bytes = bytes - bytes % HELD_UNIT;
+        if bytes == self.bytes {
+            return Ok(());
+        }
+        let (mut all, most) = (self.door.unfetched.lock(), ballpark_memory::total() / 8);
+        let before = all.get(&self.user).copied().unwrap_or(0);
+        if bytes > self.bytes && before > most {
+            let what = format!("{}'s cursors hold over {} MiB of rows here", self.user, most >> 20);
+            return Err(Error::transient("overloaded", format!("{what}; fetch those, or close some")));
+        }
+        match before - self.bytes + bytes {
+            0 => all.remove(&self.user),
+            after => all.insert(self.user.clone(), after),
+        };
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Unfetched {
+    fn drop(&mut self) {
+        _ = self.resize(0);
+    }
+}
+
 impl Door {
     pub fn new(closing: CancellationToken) -> Arc<Self> {
         // Each connection takes two file descriptors, which may run out first.
@@ -128,6 +165,7 @@ impl Door {
             places: Arc::new(Semaphore::new(MAX_GUESTS as usize)),
             by_user: Mutex::default(),
             held: Mutex::default(),
+            unfetched: Mutex::default(),
             crowd: (files / 2).min(MAX_GUESTS.into()) as usize * 9 / 10,
             closing,
             last_orders: CancellationToken::new(),
@@ -218,6 +256,10 @@ impl Visitor {
     pub fn hold(&self) -> Held {
         let user = self.guest.get().map(|guest| guest.user.clone()).unwrap_or_default();
         Held { door: self.door.clone(), user, bytes: 0 }
+    }
+
+    pub fn hold_rows(&self) -> Unfetched {
+        Unfetched { door: self.door.clone(), user: self.hold().user.clone(), bytes: 0 }
     }
 
     /// For a guest that is no longer welcome, and might never finish what it has begun.

@@ -105,9 +105,10 @@ impl Gateway {
             names.extend(above.map(|(name, _)| name.as_str()));
         }
         names.retain(|name| caller.may_read(&known.access, name));
-        let sql = if names.is_empty() { String::new() } else { sql.to_lowercase() };
-        !names.iter().any(|name| sql.contains(&name.to_lowercase()))
-            || self.coordinator.gather_history().await
+        // A quote in a name is written twice.
+        let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
+        let sql = if names.is_empty() { String::new() } else { plain(sql) };
+        !names.iter().any(|name| sql.contains(&plain(name))) || self.coordinator.gather_history().await
     }
 
     /// Dropping the stream cancels the query.

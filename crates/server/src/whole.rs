@@ -12,7 +12,7 @@ use std::time::Instant;
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
-use ballpark_cluster::{Caller, QueryRequest, State, Update};
+use ballpark_cluster::{Caller, QueryRequest, State, Update, checked, checked_pieces};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
@@ -172,7 +172,7 @@ fn table(update: &Update, estimated: &[bool], precision: Precision) -> Result<Re
     let rows = &update.answer.rows;
     let mut arrays = rows.columns().to_vec();
     for at in (0..estimated.len()).filter(|at| estimated[*at]) {
-        let nearest = Arc::new(doubles(&arrays[at])?);
+        let nearest = Arc::new(doubles(&checked(&arrays[at])?)?);
         if precision.until.is_some() {
             arrays[at] = nearest.clone();
         }
@@ -201,6 +201,7 @@ fn is_rounded(numbers: &ArrayRef) -> Result<bool> {
     if !(numbers.data_type().is_decimal() || numbers.data_type().is_integer()) {
         return Ok(false);
     }
+    let numbers = &checked(numbers)?;
     let differs = |text: &str| {
         let digits = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text };
         text.parse::<f64>().is_ok_and(|double| double.to_string() != digits)
@@ -221,8 +222,9 @@ fn cast_to(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<Record
 pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     const ROWS_AT_A_TIME: usize = 4096;
     let schema = widely_known_columns(rows.schema_ref());
-    (0..rows.num_rows().max(1)).step_by(ROWS_AT_A_TIME).map(move |first| {
-        let piece = rows.slice(first, ROWS_AT_A_TIME.min(rows.num_rows() - first));
+    let empty = (rows.num_rows() == 0).then(|| Ok(rows.clone()));
+    checked_pieces(rows, ROWS_AT_A_TIME).chain(empty).map(move |piece| {
+        let piece = piece?;
         cast_all(schema.clone(), piece.columns(), piece.num_rows())
     })
 }
@@ -233,8 +235,11 @@ pub fn widely_known_columns(schema: &Schema) -> SchemaRef {
 }
 
 fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
-    let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| cast(array, field.data_type()));
-    let arrays = arrays.collect::<Result<_, _>>()?;
+    let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| match field.data_type() {
+        kind if kind == array.data_type() => Ok(array.clone()),
+        kind => Ok(cast(&checked(array)?, kind)?),
+    });
+    let arrays = arrays.collect::<Result<_>>()?;
     Ok(RecordBatch::try_new_with_options(
         schema,
         arrays,

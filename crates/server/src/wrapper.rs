@@ -14,15 +14,18 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_cluster::{execute_here, trusted_rules};
+use ballpark_cluster::{checked_pieces, execute_here, trusted_rules};
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
+use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::execution::SessionStateBuilder;
+use datafusion::datasource::provider_as_source;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::PartitionStream;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
@@ -133,12 +136,29 @@ impl Wrapper {
     }
 }
 
+/// Its rows may lie on the disk, and so are checked as they are read.
+#[derive(Debug)]
+struct Subquery {
+    rows: RecordBatch,
+    batch_rows: usize,
+}
+
+impl PartitionStream for Subquery {
+    fn schema(&self) -> &SchemaRef {
+        self.rows.schema_ref()
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let pieces = futures::stream::iter(checked_pieces(self.rows.clone(), self.batch_rows));
+        Box::pin(RecordBatchStreamAdapter::new(self.rows.schema(), pieces.err_into()))
+    }
+}
+
 /// It may compute for long, so it must be given to the coordinator to run.
 pub async fn run(plan: ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
     let batch_rows = (BATCH_BYTES / plan.row_bytes.max(1)).clamp(1, 8192);
-    let batches = (0..rows.num_rows()).step_by(batch_rows);
-    let batches = batches.map(|start| rows.slice(start, batch_rows.min(rows.num_rows() - start)));
-    let source = provider_as_source(Arc::new(MemTable::try_new(rows.schema(), vec![batches.collect()])?));
+    let table = StreamingTable::try_new(rows.schema(), vec![Arc::new(Subquery { rows, batch_rows })])?;
+    let source = provider_as_source(Arc::new(table));
     let logical = plan.logical.clone().transform_up_with_subqueries(|node| match node {
         LogicalPlan::TableScan(mut scan) => {
             // The filter above it does the work.

@@ -139,8 +139,8 @@ impl Caller {
 
 /// Whether whoever writes one of these grantees may mean the other.
 pub(super) fn may_be_the_same(one: &str, other: &str) -> bool {
-    let bare =
-        |name: &str| name.strip_prefix(USER).or(name.strip_prefix(GROUP)).unwrap_or(name).to_lowercase();
+    let (one, other) = (&one.to_lowercase(), &other.to_lowercase());
+    let bare = |name: &str| name.strip_prefix(USER).or(name.strip_prefix(GROUP)).unwrap_or(name).to_owned();
     let has = |prefix| one.starts_with(prefix) || other.starts_with(prefix);
     bare(one) == bare(other) && !(has(USER) && has(GROUP))
 }

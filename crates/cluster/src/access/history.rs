@@ -120,8 +120,8 @@ impl History {
         }
         let append = || {
             // Each line begins with its own break, so one that a crash or a full disk tore spoils no other.
-            let lines =
-                entries.iter().map(|entry| serde_json::to_string(entry).map(|json| format!("\n{json}")));
+            let line = |json: String| format!("\n{json}\t{:08x}", crc32fast::hash(json.as_bytes()));
+            let lines = entries.iter().map(|entry| serde_json::to_string(entry).map(line));
             let lines = lines.collect::<Result<String, _>>()?;
             self.make_folder()?;
             let mut file =
@@ -288,7 +288,7 @@ pub(crate) fn require_history_columns(name: &str, columns: Option<&SchemaRef>) -
 
 /// In the columns of `table`. Those that an entry has nothing for are NULL.
 fn batch(lines: &[Vec<u8>], table: &SchemaRef) -> Result<RecordBatch> {
-    let entries = lines.iter().filter_map(|line| serde_json::from_slice(line).ok());
+    let entries = lines.iter().filter(|line| !line.is_empty()).filter_map(|line| entry_of(line));
     let mut decoder = arrow::json::ReaderBuilder::new(HistoryEntry::schema())
         .with_batch_size(lines.len())
         .build_decoder()?;
@@ -299,4 +299,17 @@ fn batch(lines: &[Vec<u8>], table: &SchemaRef) -> Result<RecordBatch> {
         own.unwrap_or_else(|| new_null_array(field.data_type(), rows.num_rows()))
     };
     Ok(RecordBatch::try_new(table.clone(), table.fields().iter().map(column).collect())?)
+}
+
+/// `None` if the line is torn or damaged. Those of earlier releases have no checksum.
+fn entry_of(line: &[u8]) -> Option<HistoryEntry> {
+    let json = match line.iter().position(|byte| *byte == b'\t').map(|at| line.split_at(at)) {
+        Some((json, sum)) => (sum == format!("\t{:08x}", crc32fast::hash(json)).as_bytes()).then_some(json),
+        None => Some(line),
+    };
+    let entry = json.and_then(|json| serde_json::from_slice(json).ok());
+    if entry.is_none() {
+        tracing::error!("a torn or damaged line is left out of the history");
+    }
+    entry
 }

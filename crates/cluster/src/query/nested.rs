@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
+use ballpark_exact::checked_rows;
 use ballpark_execute::Contender;
 use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, OnlinePlan, Statement};
 use futures::StreamExt;
@@ -110,7 +111,7 @@ impl Run {
         if let Some(deferred) = block.deferred.clone() {
             let mut answers = Vec::new();
             for subquery in &deferred.subqueries {
-                answers.push(self.exactly(subquery, false).await?);
+                answers.push(checked_rows(&self.exactly(subquery, false).await?)?);
                 self.report_read(subquery);
             }
             let (request, snapshot) = (self.request.clone(), self.snapshot.clone());
@@ -118,12 +119,12 @@ impl Run {
                 move || deferred.plan(answers, (&request.sql, &snapshot), &request.avoided().sources);
             plan = match self.coordinator.queries.planner.plan(self.urgent, planning).await? {
                 Statement::Online(plan) => Arc::new(plan),
-                Statement::Exact(plan) => return self.exactly(&plan, false).await,
+                Statement::Exact(plan) => return checked_rows(&self.exactly(&plan, false).await?),
                 _ => return Err(Error::bug("a block is not a query")),
             };
         }
         match self.estimate(&plan, analysis).await? {
-            Ending::Exact(rows) => Ok(rows),
+            Ending::Exact(rows) => checked_rows(&rows),
             Ending::Stopped => Err(Error::bug("a block stopped before its query")),
         }
     }
@@ -292,7 +293,7 @@ impl<'a> Nested<'a> {
         if self.tables.is_none() {
             let mut tables = Vec::new();
             for table in self.plan.tables() {
-                tables.push(self.run.exactly(table, false).await?);
+                tables.push(checked_rows(&self.run.exactly(table, false).await?)?);
             }
             self.tables = Some(tables);
         }

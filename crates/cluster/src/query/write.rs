@@ -8,6 +8,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Definition, NO_TABLE};
 use ballpark_error::{Error, Result};
+use ballpark_exact::checked_pieces;
 use ballpark_plan::{CorrectionPlan, ExactPlan, Write};
 use futures::{StreamExt, stream};
 
@@ -156,7 +157,7 @@ impl Run {
             schema: rows.schema(),
             ..LoadRequest::default()
         };
-        let rows = Rows::Sent(stream::iter([Ok(rows)]).boxed());
+        let rows = Rows::Sent(stream::iter(checked_pieces(rows, usize::MAX)).boxed());
         Ok(self.coordinator.load_telling(request, rows, before_commit).await?.rows)
     }
 }

@@ -16,6 +16,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 
 use super::{Leaf, LeafExec};
 use crate::answer::as_promised;
+use crate::mapped::checked_rows;
 use crate::scan::compacted;
 
 pub type BatchesExec = LeafExec<Arc<Batches>>;
@@ -103,7 +104,11 @@ impl Leaf for Arc<Batches> {
     ) -> datafusion::common::Result<SendableRecordBatchStream> {
         let (is_on_disk, promised) = (self.is_on_disk, self.schema.clone());
         let own = move |batch| {
-            if is_on_disk { Ok(as_promised(&copied(&batch)?, promised.clone())?) } else { Ok(batch) }
+            if is_on_disk {
+                Ok(as_promised(&copied(&checked_rows(&batch)?)?, promised.clone())?)
+            } else {
+                Ok(batch)
+            }
         };
         let batches = futures::stream::iter(self.batches.clone().into_iter().map(own));
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))

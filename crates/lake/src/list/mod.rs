@@ -7,6 +7,7 @@ mod stream;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use ballpark_error::{Error, Result};
@@ -29,6 +30,9 @@ pub struct File {
     pub place: String,
     /// What it is a temporary copy of: standard input, a pipe or a download.
     pub copy_of: Option<String>,
+    /// Of each block of such a copy, which never leaves the process that made it.
+    #[serde(skip)]
+    pub checksums: Arc<[u64]>,
     pub bytes: u64,
     /// Differs whenever its rows may. To compare it with one from another time, use [`Listing::is_unchanged`].
     pub version: String,

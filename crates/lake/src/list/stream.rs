@@ -6,9 +6,10 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::{File, Listing, name_constants};
+use crate::object::CHECKED_BLOCK;
 use crate::store::without_secrets;
 use crate::{Options, bad_file};
 
@@ -32,16 +33,18 @@ impl Listing {
     pub(super) fn add_copy(&mut self, name: &str, mut source: impl Read) -> Result<()> {
         let no_room = |error| Error::from(error).during("copying it to a temporary file (see TMPDIR)");
         let mut copy = tempfile::tempfile().map_err(no_room)?;
-        let (mut hash, mut bytes, mut chunk) = (Xxh3::new(), 0, Vec::new());
+        let (mut hash, mut bytes, mut chunk, mut checksums) = (Xxh3::new(), 0, Vec::new(), Vec::new());
         let broken = |error| bad_file(format!("it broke off: {}", without_secrets(error)));
-        while source.by_ref().take(1 << 20).read_to_end(&mut chunk).map_err(broken)? > 0 {
+        while source.by_ref().take(64 * CHECKED_BLOCK as u64).read_to_end(&mut chunk).map_err(broken)? > 0 {
             copy.write_all(&chunk).map_err(no_room)?;
             hash.update(&chunk);
+            checksums.extend(chunk.chunks(CHECKED_BLOCK).map(xxh3_64));
             bytes += chunk.len() as u64;
             chunk.clear();
         }
         let (place, version) = (format!("/dev/fd/{}", copy.as_raw_fd()), format!("{:x}", hash.digest128()));
-        self.files.push(File { place, copy_of: Some(name.into()), bytes, version, ..File::default() });
+        let (copy_of, checksums) = (Some(name.into()), checksums.into());
+        self.files.push(File { place, copy_of, checksums, bytes, version, ..File::default() });
         self.copies.push(copy);
         Ok(())
     }

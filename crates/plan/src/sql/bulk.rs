@@ -3,14 +3,21 @@
 //! Each CTE may use the one before it twice, as a table or as a column, so sixty of them can stand for 2^60
 //! steps or operators. DataFusion would write them all out, and nothing can interrupt it.
 
+use std::cell::Cell;
+use std::collections::HashSet;
+
 use ballpark_error::Error;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan};
 
 const MOST_STEPS: usize = 1_000;
 const MOST_OPERATORS: usize = 20_000;
+/// The operators and values of a whole plan, were each column written out wherever something is made of it.
+const MOST_TERMS: usize = 1_000_000;
+/// A text counts as one more term for each so many bytes.
+const TERM_BYTES: usize = 128;
 /// A cast counts twice.
 const MOST_DEPTH: usize = 500;
 /// All the conditions of a plan may end up in one chain of ANDs.
@@ -38,7 +45,7 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
     if visits(plan)? > MOST_VISITS {
         return Err(too_large().into());
     }
-    sizes(plan).map(drop)
+    sizes(plan, &Cell::new(0)).map(drop)
 }
 
 /// Those of all the items of a query's FROMs, while it is still being planned.
@@ -74,33 +81,61 @@ fn too_large() -> Error {
 struct Size {
     operators: usize,
     depth: usize,
+    terms: usize,
 }
 
 impl Size {
-    const STORED: Self = Self { operators: 1, depth: 1 };
+    const STORED: Self = Self { operators: 1, depth: 1, terms: 1 };
 
     fn or(self, other: Self) -> Self {
-        Self { operators: self.operators.max(other.operators), depth: self.depth.max(other.depth) }
+        Self {
+            operators: self.operators.max(other.operators),
+            depth: self.depth.max(other.depth),
+            terms: self.terms.max(other.terms),
+        }
     }
 }
 
-/// For each column of a step.
-fn sizes(plan: &LogicalPlan) -> Result<Vec<Size>> {
+/// For each column of a step. `terms` counts those of all the steps so far.
+fn sizes(plan: &LogicalPlan, terms: &Cell<usize>) -> Result<Vec<Size>> {
     ballpark_memory::carry_on()?;
-    plan.apply_subqueries(|subquery| sizes(subquery.inputs()[0]).map(|_| TreeNodeRecursion::Continue))?;
-    let inputs: Vec<_> =
-        plan.inputs().into_iter().map(|it| Ok((it.schema().as_ref(), sizes(it)?))).collect::<Result<_>>()?;
+    plan.apply_subqueries(|subquery| {
+        sizes(subquery.inputs()[0], terms).map(|_| TreeNodeRecursion::Continue)
+    })?;
+    let inputs: Vec<_> = plan
+        .inputs()
+        .into_iter()
+        .map(|it| Ok((it.schema().as_ref(), sizes(it, terms)?)))
+        .collect::<Result<_>>()?;
     let of = |expr: &Expr| within(expr, &inputs);
+    let counted = |expr: &Expr| {
+        let size = of(expr)?;
+        terms.set(terms.get().saturating_add(size.terms));
+        if terms.get() > MOST_TERMS { Err(too_large().into()) } else { Ok(size) }
+    };
+    // Only the first use of a column is no copy.
+    let mut passed = HashSet::new();
     let columns = 0..plan.schema().fields().len();
     match plan {
-        LogicalPlan::Projection(projection) => projection.expr.iter().map(of).collect(),
+        LogicalPlan::Projection(projection) => projection
+            .expr
+            .iter()
+            .map(|item| {
+                let bare = if let Expr::Alias(named) = item { &*named.expr } else { item };
+                if bare.try_as_col().is_some_and(|column| passed.insert(column)) {
+                    of(item)
+                } else {
+                    counted(item)
+                }
+            })
+            .collect(),
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => Ok(columns
             .map(|at| {
                 inputs.iter().filter_map(|(_, sizes)| sizes.get(at).copied()).fold(Size::STORED, Size::or)
             })
             .collect()),
         _ => {
-            plan.apply_expressions(|expr| of(expr).map(|_| TreeNodeRecursion::Continue))?;
+            plan.apply_expressions(|expr| counted(expr).map(|_| TreeNodeRecursion::Continue))?;
             // A filter on the key of a group is moved below the grouping.
             let keys = if let LogicalPlan::Aggregate(it) = plan { &it.group_expr[..] } else { &[] };
             let columns = plan.schema().columns().into_iter().map(Expr::Column).enumerate();
@@ -116,13 +151,27 @@ fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<Size>)]) -> Result<Size> {
     if let Some(size) = expr.try_as_col().and_then(held) {
         return Ok(size);
     }
-    let mut size = Size { operators: usize::from(expr.as_literal().is_none()), depth: 1 };
+    let text_bytes = expr.as_literal().and_then(|it| it.try_as_str().flatten()).map_or(0, str::len);
+    let mut size = Size {
+        operators: usize::from(expr.as_literal().is_none()),
+        depth: 1,
+        terms: 1 + text_bytes / TERM_BYTES,
+    };
     expr.apply_children(|operand| {
         let operand = within(operand, inputs)?;
-        size =
-            Size { operators: size.operators + operand.operators, depth: size.depth.max(operand.depth + 1) };
+        size = Size {
+            operators: size.operators + operand.operators,
+            depth: size.depth.max(operand.depth + 1),
+            terms: size.terms.saturating_add(operand.terms),
+        };
         Ok(TreeNodeRecursion::Continue)
     })?;
+    // Each key is in about half of the sets.
+    size.terms = size.terms.saturating_mul(match expr {
+        Expr::GroupingSet(GroupingSet::Cube(keys)) => 2_usize.saturating_pow(keys.len() as u32).div_ceil(2),
+        Expr::GroupingSet(GroupingSet::Rollup(keys)) => keys.len().div_ceil(2),
+        _ => 1,
+    });
     if size.operators > MOST_OPERATORS || size.depth > MOST_DEPTH {
         Err(too_large().into())
     } else {

@@ -7,9 +7,9 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy, OrderByKind,
-    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, Visit, Visitor, WindowSpec,
-    WindowType, visit_expressions,
+    Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy,
+    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, Visit,
+    Visitor, WindowSpec, WindowType, visit_expressions,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -249,7 +249,9 @@ impl Visitor for Measure {
 /// ORDER BY names it by its place or its alias, and a named window wherever it is used.
 pub fn copied_bytes(select: &Select, order: Option<&OrderBy>) -> usize {
     let groups = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+    let distinct = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
     if groups.is_empty()
+        && distinct.is_empty()
         && order.is_none()
         && select.having.is_none()
         && select.qualify.is_none()
@@ -275,7 +277,7 @@ pub fn copied_bytes(select: &Select, order: Option<&OrderBy>) -> usize {
         |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
     let after_star =
         select.projection.iter().any(is_star).then(|| sizes.values().copied().max().unwrap_or(0));
-    let of_place = |key: &Expr| match key {
+    let of_place = |key: &Expr| match bare(key) {
         Expr::Value(it) if let Value::Number(digits, _) = &it.value => {
             after_star.or_else(|| sizes.get(&format!("#{}", digits.parse::<usize>().ok()?)).copied())
         }
@@ -283,13 +285,15 @@ pub fn copied_bytes(select: &Select, order: Option<&OrderBy>) -> usize {
     };
     let sorted =
         if let Some(OrderByKind::Expressions(keys)) = order.map(|by| &by.kind) { &keys[..] } else { &[] };
-    let keys = || groups.iter().chain(sorted.iter().map(|key| &key.expr));
+    let keys = || groups.iter().chain(distinct).chain(sorted.iter().map(|key| &key.expr));
     let mut bytes: usize = keys().filter_map(of_place).sum();
     for clause in keys().chain(&select.having).chain(&select.qualify) {
         _ = visit_expressions(clause, |expr| {
             bytes += match expr {
                 Expr::Identifier(name) => sizes.get(&name.value.to_lowercase()).copied().unwrap_or(0),
-                Expr::GroupingSets(sets) => sets.iter().flatten().filter_map(of_place).sum(),
+                Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => {
+                    sets.iter().flatten().filter_map(of_place).sum()
+                }
                 _ => 0,
             };
             ControlFlow::<()>::Continue(())
@@ -304,6 +308,14 @@ pub fn copied_bytes(select: &Select, order: Option<&OrderBy>) -> usize {
     _ = visit_expressions(select, &mut count_use);
     sorted.iter().for_each(|key| _ = visit_expressions(key, &mut count_use));
     bytes
+}
+
+/// DataFusion takes `(1)` and `+1` for places too.
+fn bare(key: &Expr) -> &Expr {
+    match key {
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => bare(inner),
+        other => other,
+    }
 }
 
 fn keys_of(window: &WindowSpec) -> ControlFlow<Error> {

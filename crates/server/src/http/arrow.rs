@@ -3,11 +3,13 @@
 //! Each update is its line of JSON without the rows, and then one Arrow IPC stream that has them. After the answer's own
 //! columns come a low and a high bound for each column that the line lists as `bounded`.
 
+use std::ops::Range;
+
 use arrow::array::{Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
-use ballpark_cluster::Update;
+use ballpark_cluster::{Update, checked, ranges_to_check};
 use ballpark_error::Result;
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -38,8 +40,8 @@ pub fn frames(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Res
             let schema = SchemaRef::new(Schema::new(Vec::from_iter(arrays.iter().enumerate().map(field))));
 
             let mut writer = StreamWriter::try_new(format!("{head}\n").into_bytes(), &schema)?;
-            for first in (0..answer.rows.num_rows()).step_by(ROWS_AT_A_TIME) {
-                writer.write(&piece(&arrays, &schema, first)?)?;
+            for rows in ranges_to_check(&answer.rows, ROWS_AT_A_TIME) {
+                writer.write(&piece(&arrays, &schema, rows)?)?;
                 yield std::mem::take(writer.get_mut()).into();
             }
             yield writer.into_inner()?.into();
@@ -48,9 +50,10 @@ pub fn frames(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Res
 }
 
 /// Texts are copied only here, since a slice of views would carry all the strings of its column.
-fn piece(arrays: &[&dyn Array], schema: &SchemaRef, first: usize) -> Result<RecordBatch> {
-    let columns = arrays.iter().zip(schema.fields()).map(|(array, field)| {
-        cast(&array.slice(first, ROWS_AT_A_TIME.min(array.len() - first)), field.data_type())
-    });
-    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+fn piece(arrays: &[&dyn Array], schema: &SchemaRef, rows: Range<usize>) -> Result<RecordBatch> {
+    let columns = arrays
+        .iter()
+        .zip(schema.fields())
+        .map(|(array, field)| Ok(cast(&checked(&array.slice(rows.start, rows.len()))?, field.data_type())?));
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)
 }

@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Floa
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::util::display::FormatOptions;
-use ballpark_cluster::{State, Update};
+use ballpark_cluster::{State, Update, checked, ranges_to_check};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Answer, Bounds, type_name};
 use bytes::Bytes;
@@ -33,9 +33,8 @@ pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Byte
     async_stream::stream! {
         while let Some(update) = updates.next().await {
             let mut piece = head(&update);
-            let rows = update.answer.rows.num_rows();
-            for first in (0..rows).step_by(ROWS_AT_A_TIME) {
-                let part = first..rows.min(first + ROWS_AT_A_TIME);
+            for part in ranges_to_check(&update.answer.rows, ROWS_AT_A_TIME) {
+                let first = part.start;
                 let columns = match columns(&update.answer, part.clone()).await {
                     Ok(columns) => columns,
                     // A line that has begun cannot be taken back. Left unfinished, it is no answer to any client.
@@ -126,7 +125,7 @@ enum Column {
 
 /// Converting a large answer takes long enough to hold up other clients, so it has a thread of its own.
 async fn columns(answer: &Arc<Answer>, rows: Range<usize>) -> Result<Vec<Column>> {
-    let (is_small, answer) = (rows.len() <= FEW_ROWS, answer.clone());
+    let (is_small, answer) = (answer.rows.num_rows() <= FEW_ROWS, answer.clone());
     let convert = move || {
         // Once the line has begun, it is too late to say what is wrong with the rest.
         if rows.start == 0 && rows.end < answer.rows.num_rows() {
@@ -136,7 +135,7 @@ async fn columns(answer: &Arc<Answer>, rows: Range<usize>) -> Result<Vec<Column>
             let part = |side: &Float64Array| side.slice(rows.start, rows.len());
             let bounds = answer.bounds.get(at).and_then(Option::as_ref);
             let bounds = bounds.map(|Bounds { low, high }| Bounds { low: part(low), high: part(high) });
-            Column::new(&array.slice(rows.start, rows.len()), bounds.as_ref())
+            Column::new(&checked(&array.slice(rows.start, rows.len()))?, bounds.as_ref())
         };
         answer.rows.columns().iter().enumerate().map(column).collect()
     };

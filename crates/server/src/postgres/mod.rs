@@ -36,7 +36,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::door::{Held, Visitor};
+use crate::door::{Held, Unfetched, Visitor};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
@@ -89,6 +89,7 @@ impl Postgres {
             statements: HashMap::new(),
             portals: HashMap::new(),
             held: visitor.hold(),
+            unfetched: visitor.hold_rows(),
         };
         let ended = conversation.hold(visitor).await;
         _ = conversation.session.roll_back().await;
@@ -104,6 +105,7 @@ struct Conversation {
     portals: HashMap<String, Portal>,
     /// For the SQL of those.
     held: Held,
+    unfetched: Unfetched,
 }
 
 struct Prepared {
@@ -227,6 +229,12 @@ impl Conversation {
         self.held.resize(statements.chain(self.portals.values().map(|it| it.sql.len())).sum::<usize>() + more)
     }
 
+    /// For the rows that the portals keep, and these.
+    fn make_room_for_rows(&mut self, more: Option<&RecordBatch>) -> Result<()> {
+        let kept = self.portals.values().filter_map(|portal| portal.reply.as_ref()?.rows.as_ref());
+        self.unfetched.resize(kept.chain(more).map(ballpark_cluster::unmapped_bytes).sum())
+    }
+
     async fn ready(&mut self) -> io::Result<()> {
         let status = if self.session.in_transaction() {
             TransactionStatus::Transaction
@@ -234,7 +242,7 @@ impl Conversation {
             self.portals.clear();
             TransactionStatus::Idle
         };
-        _ = self.make_room(0);
+        _ = (self.make_room(0), self.make_room_for_rows(None));
         self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(status))).await?;
         self.wire.flush().await
     }
@@ -367,8 +375,10 @@ impl Conversation {
             }
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
             let count = rows.num_rows().min(wanted);
+            let rest = after(rows, count);
+            self.make_room_for_rows(Some(&rest))?;
             self.send_rows(&rows.slice(0, count), &formats).await?;
-            *rows = rows.slice(count, rows.num_rows() - count);
+            *rows = rest;
             if rows.num_rows() > 0 {
                 outcome = Out::PortalSuspended(PortalSuspended::new());
             }
@@ -417,6 +427,7 @@ impl Conversation {
                     reply: Some(self.run_in_session(query, false).await?),
                 };
                 self.make_room(portal.sql.len())?;
+                self.make_room_for_rows(portal.reply.as_ref().and_then(|reply| reply.rows.as_ref()))?;
                 keep(&mut self.portals, name, portal, MAX_PORTALS)?;
                 Reply::tag("DECLARE CURSOR")
             }
@@ -430,7 +441,8 @@ impl Conversation {
                 let rows =
                     reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
                 let count = count.min(rows.num_rows());
-                reply.rows = Some(rows.slice(count, rows.num_rows() - count));
+                reply.rows = Some(after(&rows, count));
+                self.make_room_for_rows(reply.rows.as_ref())?;
                 find(&mut self.portals, &name)?.reply = Some(reply);
                 Reply { rows: Some(rows.slice(0, count)), ..Reply::tag(&format!("FETCH {count}")) }
             }
@@ -462,6 +474,7 @@ impl Conversation {
 
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
         for piece in pieces(rows) {
+            let piece = piece?;
             values::require_no_zero_bytes(&piece, formats)?;
             for row in values::rows(&piece, formats)? {
                 self.wire.send(Out::DataRow(row)).await?;
@@ -478,7 +491,7 @@ impl Conversation {
         let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
         let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
         for piece in pieces(rows) {
-            for row in values::rows(&piece, &[code])? {
+            for row in values::rows(&piece?, &[code])? {
                 self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
             }
         }
@@ -490,10 +503,17 @@ impl Conversation {
     }
 }
 
-fn pieces(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+/// An empty slice would keep all the rows in memory.
+fn after(rows: &RecordBatch, count: usize) -> RecordBatch {
+    match rows.num_rows() - count {
+        0 => RecordBatch::new_empty(rows.schema()),
+        rest => rows.slice(count, rest),
+    }
+}
+
+fn pieces(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     const ROWS_AT_A_TIME: usize = 1024;
-    let starts = (0..rows.num_rows()).step_by(ROWS_AT_A_TIME);
-    starts.map(|start| rows.slice(start, ROWS_AT_A_TIME.min(rows.num_rows() - start)))
+    ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME)
 }
 
 fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {
