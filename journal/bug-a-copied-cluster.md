@@ -26,3 +26,5 @@ So a first start in a new place is of all the nodes, and one that fails does not
 
 That tester also left an empty folder in the old place of an earlier release's cluster, which then started on empty folders there. It is now each node's own folder
 that shows a move (`test_an_earlier_releases_cluster_that_is_moved_out_*`).
+
+On builds with these two changes, that tester's partial start was refused, and clusters of 490106c that were moved in three ways, or not at all, had their rows.

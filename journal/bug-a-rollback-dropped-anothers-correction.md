@@ -13,4 +13,5 @@ under way, or was cancelled, the history's corrections are counted.
 
 **Cost.** None. Another's correction is still taken for the transaction's own if it lands during one of those that changes no row.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it saw the table stay after another's UPDATE and ALTER. In 26 transactions that made a table, tried their
+own changes on it and outlasted the history, ROLLBACK still dropped it. No race was tried.

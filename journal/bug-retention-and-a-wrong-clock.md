@@ -17,3 +17,5 @@ just what a long shutdown looks like, and older rows expire.
 
 **Who tried to break it.** A tester who did not write it gave a retention to 14 tables of dates and times, with NULLs, rows in 9999, only future rows, and rows
 before 1970. Each kept just the rows that it should. No clock was changed.
+
+Another put one of two workers two years ahead or behind, or it and the coordinator two years ahead. No row went that should have stayed.

@@ -1411,3 +1411,13 @@ def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
     assert done.returncode != 0 or "b" in done.stdout
     with postgres(cluster) as connection:
         assert connection.execute("SELECT 'a' || chr(0) || 'b'", binary=True).fetchall() == [("a\0b",)]
+
+
+@pytest.mark.xfail
+def test_a_last_field_with_no_header_is_skipped_again_beside_renamed_ones_and_a_folders_column(up, tmp_path):
+    cluster = up(SMALL)
+    for day in (1, 2):
+        (folder := tmp_path / f"run-{day}/day={day}").mkdir(parents=True)
+        (folder / "rows.csv").write_text("1,2,3\n")
+        cluster.run("load", "t", folder.parent, "--header", "no", "--rename", "column0=a,column1=b", "--skip", "column2")
+    assert cluster.sql("SELECT * FROM t ORDER BY day") == [[1, 2, 1], [1, 2, 2]]
