@@ -23,3 +23,5 @@ and started them without a worker, three times each. They always answered. No ca
 
 Another put back the catalog and two of three workers' folders from a copy, with and without the coordinator's, and left the third worker down. In all three
 runs the cluster waited, and had every row once that worker was back.
+
+A copied cluster of two hosts that was stopped the moment its first start ended still waited for both at the next. After running for 3 s it served with one.

@@ -20,5 +20,5 @@ The numbers are now kept only for the fields that are renamed, or if all the tab
 A second tester found that one column from a folder, or from `ADD COLUMN`, then defeated that: `--columns column0,column2 --merge-schema` stored the second field
 in `column2`. It is now enough that the table's first columns come from numbers, unless they are only renamed in place. A second test has those cases.
 
-That tester then ran 17 cases twice each, and no value went to a wrong column. One command that makes a table is still refused at its second run, which is a
-known issue.
+That tester then ran 17 cases twice each, and every run that was accepted placed its fields as the first had. Swapping the first two fields of a table (a, b, c)
+with `--merge-schema` puts the third in a new `column2`. One command that makes a table is still refused at its second run, which is a known issue.
