@@ -12,4 +12,4 @@
 
 **Cost.** Such a query runs to its exact answer, with intervals on the way.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** The tester who found it asked for the four joins again, with five seeds each. None stops now, and all still do where no group is idle.

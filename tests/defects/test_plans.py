@@ -355,6 +355,13 @@ def test_sums_of_floats_may_be_sought_under_an_or(up):
     on_both_paths(with_orders(up), "SELECT id FROM orders WHERE id < 2 OR id * 10 NOT IN (SELECT SUM(weight) AS w FROM orders GROUP BY id % 40)")
 
 
+@pytest.mark.xfail
+def test_distinct_values_of_a_correlated_expression_may_be_sought_under_an_or(up):
+    cluster = with_orders(up)
+    rows = "SELECT DISTINCT m.id + 1 AS x FROM orders m WHERE m.kind = o.kind"
+    on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
+
+
 def test_a_correlated_expression_may_be_sought_under_an_or(up):
     cluster = with_orders(up)
     for rows in ["m.id + 1 FROM orders m WHERE m.kind = o.kind + 1", "m.id AS x FROM orders m WHERE m.state = o.state"]:
