@@ -45,3 +45,16 @@ generator was still being adjusted between those runs.
 On the mended engine 14,672 were asked, in seven worlds, and no answer differed from DuckDB's. That is well short of the 100,000 that were wanted.
 Three were refused because a part that is run once was all of a subquery, and one was nested too deeply for the parser. The first is mended, and the generator
 now nests less. An earlier run found a sort that ran out of memory on the one large batch that a window gave it, so such a batch is now cut.
+
+Another 100,800 were then asked, in 98 new worlds, and no exact answer differed from DuckDB's. Only 2,240 of them, in ten worlds, were of large tables.
+
+| Build | Queries |
+|---|---|
+| 437cddb | 44,800 |
+| aa2fe7b and 439d4da, before they were rebased | 8,960 |
+| 3ffe6fc | 21,504 |
+| 0a59a75, likewise | 18,816 |
+| 03f959a, likewise | 6,720 |
+
+Five were reported for intervals that covered 38% to 58%. The check pairs rows by the columns that are not estimated. In the two that were run again by hand
+those repeat, under a LIMIT, so it had compared different rows. The other three were not run again.

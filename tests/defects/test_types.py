@@ -447,6 +447,7 @@ def test_a_cast_hides_no_constant_that_is_refused(up):
         "LAG(id, NULL + 1) OVER (ORDER BY id)",
         "LAG(kind, 0, 9 IGNORE NULLS) OVER (ORDER BY id)",
         "NTH_VALUE(id, 0 - 1) OVER (ORDER BY id)",
+        "NTH_VALUE(id, -(1)) OVER (ORDER BY id)",
     ]:
         check_unless_refused(cluster, f"SELECT {call} FROM orders")
 

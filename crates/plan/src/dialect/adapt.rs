@@ -401,6 +401,7 @@ pub(super) fn constant(expr: &Expr) -> Option<i64> {
     match (expr, Kernel::called_by(expr), arithmetic(expr)) {
         (Expr::Cast(cast), ..) if cast.field.data_type().is_integer() => constant(&cast.expr),
         (_, Some((Kernel::Labelled, [value, _])), _) => constant(value),
+        (Expr::Negative(value), ..) => constant(value)?.checked_neg(),
         (.., Some((a, Operator::Plus, b))) => constant(a)?.checked_add(constant(b)?),
         (.., Some((a, Operator::Minus, b))) => constant(a)?.checked_sub(constant(b)?),
         (Expr::Literal(value, _), ..) if value.data_type().is_integer() => {
