@@ -84,7 +84,9 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
 
 /// Behind a proxy that speaks HTTP/1.0, a reply that breaks off looks as if it had ended.
 fn ends_file(tail: &[u8], bytes: usize) -> bool {
-    matches!(tail.split_first_chunk(), Some((footer, b"PAR1")) if u32::from_le_bytes(*footer) as usize + TAIL < bytes)
+    // The text 'PAR1' is stored after its length too, which is shorter than any footer.
+    let fits = |footer: u32| (TAIL..bytes.saturating_sub(TAIL)).contains(&(footer as usize));
+    matches!(tail.split_first_chunk(), Some((footer, b"PAR1")) if fits(u32::from_le_bytes(*footer)))
 }
 
 fn write(mut file: Download, destination: &str) -> Result<()> {
