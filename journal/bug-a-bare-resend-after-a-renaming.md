@@ -10,4 +10,5 @@
 
 **Cost.** Such a client needs another id, or `since`, to fill a new table in the old one's place.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it resent a load after two renamings, after a new table took the old name, and after a restart, and was refused.
+After a renaming there and back it was acknowledged as a repeat. The rows were in once each time.

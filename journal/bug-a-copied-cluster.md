@@ -28,3 +28,6 @@ That tester also left an empty folder in the old place of an earlier release's c
 that shows a move (`test_an_earlier_releases_cluster_that_is_moved_out_*`).
 
 On builds with these two changes, that tester's partial start was refused, and clusters of 490106c that were moved in three ways, or not at all, had their rows.
+
+A third tester moved clusters of 255d56e and of this release in seven ways each: with an empty folder or an empty `data` left behind, without a retiring worker's folder, after a
+partial start and an `add` (both refused), and after a failed start, from which one was moved back. All had their rows, took a load and restarted.

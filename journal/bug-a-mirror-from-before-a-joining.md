@@ -19,3 +19,6 @@ again: nothing that is up differs from a restart with one host down. Nor are two
 
 **Who tried to break it.** A tester who did not write it removed the catalog of two hosts and two coordinators, and started one worker. It waited, and had its
 rows after each of the three ways out. After the first two, later restarts served with either worker down. No worker joined in these runs.
+
+Another tried only the cost of the rule for a coordinator's copied folder. Two hosts that were copied whole, and had run for 4 s or taken a load, then restarted without a worker.
+With no time between the two starts they waited for it, as they did before that rule.

@@ -15,3 +15,6 @@
 **Who tried to break it.** A tester who did not write it restarted three healthy clusters, which went through, and was refused beside a paused member and beside
 a dead worker on the one host. But with one copy and a paused worker the coordinator was restarted, and served no more.
 Workers are now asked too, and the test has that case.
+
+A second tester restarted clusters of two copies beside a paused worker, on two hosts and on three, and beside a paused coordinator. Each went through and answered rightly afterwards.
+Over a running cluster of 255d56e the restart is now refused and the cluster answers on, where it had been left waiting. The refusal blames a worker, and does not name the protocol.

@@ -15,3 +15,6 @@ under way, or was cancelled, the history's corrections are counted.
 
 **Who tried to break it.** A tester who did not write it saw the table stay after another's UPDATE and ALTER. In 26 transactions that made a table, tried their
 own changes on it and outlasted the history, ROLLBACK still dropped it. No race was tried.
+
+Another rolled back some 70 tables after their history had lapsed, with and without an ALTER or INSERT through another
+coordinator, and others after a `--replace`, a `sync`, an `undo`, a DELETE and renamings. Just those that another had changed stayed, with an error. In 150 races with an UPDATE, the 16 that were acknowledged kept their table.

@@ -10,4 +10,5 @@
 
 **Cost.** A client that pauses for longer loses the rest of its result, with an error.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it stopped a coordinator under three sessions. One fetched every 4 s, and got all of its 300,000 rows. An idle cursor and
+an idle transaction got an error, the transaction's new table was gone, and the coordinator ended after 14 s.

@@ -14,4 +14,5 @@
 
 **Cost.** Such a user is refused as `overloaded` until they fetch or close some.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it opened 16 portals of 1 MB on each of 50 connections, and took one row from each. The later ones were refused, and a coordinator of
+512 MiB peaked at 250. Portals that were only described left it at 138.

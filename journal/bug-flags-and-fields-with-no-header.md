@@ -22,3 +22,5 @@ in `column2`. It is now enough that the table's first columns come from numbers,
 
 That tester then ran 17 cases twice each, and every run that was accepted placed its fields as the first had. Swapping the first two fields of a table (a, b, c)
 with `--merge-schema` puts the third in a new `column2`. One command that makes a table is still refused at its second run, which is a known issue.
+
+A third tester compared some 20 loads before and after the second change. It [broke a table with names](bug-a-first-column-named-like-a-number.md) whose first column is called `Column1`.

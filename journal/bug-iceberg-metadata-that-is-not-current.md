@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it laid four more kinds of copy beside the metadata, which were passed over. But `v+99.metadata.json` was taken for
+the newest, and [two more layouts](bug-iceberg-metadata-with-another-name.md) loaded an older commit.

@@ -10,4 +10,5 @@
 
 **Cost.** A store that serves its objects by redirects cannot be used. The redirected request is still sent.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it answered with 301, 302, 303, 307 and 308, to another path, another name of the host, and the same path with a query.
+Each load failed and added nothing. A key with a space, a plus and an accent still loaded.

@@ -11,4 +11,5 @@ is as it was: seeding it otherwise would make every stored receipt differ from i
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it resent the very same bytes over HTTP after a column was renamed, and after it was renamed back. Both were acknowledged
+as repeats, with the rows in once, so the refusal itself was not reached.

@@ -10,4 +10,4 @@
 
 **Cost.** Deletions are not followed through a pattern that the shell expands.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it named one file, two, a file with a folder, and a file with a pattern that also matches it. Each was refused, and the backfill stayed.

@@ -412,6 +412,20 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
+@pytest.mark.xfail
+@pytest.mark.parametrize("oddity", ["nested copy", "other name"])
+def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, oddity):
+    cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
+    *_, older, newest = sorted((tmp_path / "n/t/metadata").glob("*.metadata.json"))
+    if oddity == "nested copy":
+        write(older.parent / "old/metadata/v99.metadata.json", older.read_text())
+    else:
+        newest.rename(newest.with_name("00002-abcdef.metadata.json"))
+    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
+        assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2]
+
+
 @pytest.mark.parametrize("oddity", ["old/v99.metadata.json", "v99.backup.metadata.json", ".metadata.json.gz", ".gz.metadata.json"])
 def test_L08_a_copy_of_iceberg_metadata_is_not_current_and_a_compressed_one_is(up, tmp_path, oddity):
     cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
@@ -1327,6 +1341,15 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_beside_a_column_that_i
     for _ in range(2):
         cluster.run("load", "days", tmp_path / "days", "--header", "no", "--skip", "column0")
     assert cluster.sql("SELECT * FROM days") == [[2, 3, 7]] * 2
+
+
+@pytest.mark.parametrize("first", ["id", pytest.param("Column1", marks=pytest.mark.xfail)])
+def test_flags_mean_a_tables_own_columns_though_the_first_is_named_like_a_number(up, tmp_path, first):
+    cluster = up(SMALL)
+    cluster.run("load", "t", write(tmp_path / "first.csv", f"{first},a,b\n0,1,2\n"))
+    more = write(tmp_path / "more.csv", "10,11,12\n")
+    cluster.run("load", "t", more, "--header", "no", "--skip", first, "--merge-schema")
+    assert cluster.sql("SELECT * FROM t ORDER BY a") == [[0, 1, 2], [None, 11, 12]]
 
 
 def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
