@@ -11,4 +11,5 @@ could also have dropped a table that had been made meanwhile. A sibling of D26.
 
 **Cost.** Such a statement fails where a second attempt might have succeeded.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it made the catalog unreadable just after a DROP, a GRANT, a renaming and a CREATE VIEW over PostgreSQL.
+Each got `40003` and the advice to look first. The other clients were not tried.

@@ -12,4 +12,5 @@ and exited 0. A loss of the catalog and that host would have lost the rows.
 
 **Cost.** One more request. With one host up, a `sync` with nothing to do fails.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it followed a deletion twice while one of two mirrors could not be written. Neither run was acknowledged in the 15 s
+that it was given, though the rows went. Once the mirror was mended, a third said that the table was in step, and it was.

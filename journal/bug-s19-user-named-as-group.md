@@ -13,4 +13,5 @@ nobody who was shut out gets back in, but it lifts no other. The namesake of a t
 
 **Cost.** Grants to such users by their bare names must be given again as `user:NAME`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it signed in as `hr`, `HR`, `hr` with a space, `group:hr`, `user:hr` and `PUBLIC`. None read what was granted to the group,
+and a member did. `loader` and `admin` got no session.
