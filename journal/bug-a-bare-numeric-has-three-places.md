@@ -17,3 +17,4 @@ open: rounding to two places or fewer rounds to three first, and `ROUND(x::NUMER
 of an integer), and a stored view with `ROUND(d::NUMERIC, 4)` could not be read after an upgrade. A parameter cast to a bare NUMERIC still has three places.
 
 After that attempt: that it refused integers and short decimals, which lose nothing, and stored views. The operand is now judged by its type, and a view keeps the meaning that it had.
+A third tester ran some 60 such expressions. None differed from DuckDB, but [a stored text is cut to three places again, and a key of a grouping cannot be rounded](bug-bare-numerics-of-texts-and-keys.md).

@@ -17,3 +17,4 @@ such a cast.
 `NULLIF('a', 'a')` differed from DuckDB. Plain casts were refused or right.
 
 After that attempt: that computed constants, and a LAG by 0 with a default under IGNORE NULLS, still passed. They are refused too.
+A third tester found that this also [refuses computed constants that are not NULL](bug-a-constant-taken-for-null.md), which had been right.

@@ -13,3 +13,4 @@
 **Cost.** Such a query runs to its exact answer, with intervals on the way.
 
 **Who tried to break it.** The tester who found it asked for the four joins again, with five seeds each. None stops now, and all still do where no group is idle.
+Another tester tried seven inner, left, semi and anti joins to such groups, with two seeds each. All ran to the exact answer, as does a harmless join by the groups' own key.

@@ -14,3 +14,4 @@ So did such a filter after `ORDER BY n DESC LIMIT 5`. With one more `LIMIT` afte
 **Cost.** While such a join may have an idle group, more of the nested queries that filter or cut by an estimate run to their exact answer.
 
 **Who tried to break it.** The tester who found it ran its five queries and some 40 other shapes again. None that picks by the idle groups stops now, and the five still do where no group is idle. No new shapes were tried.
+Another tester tried ten more picks by a mean, a least value or a count of such groups, some in joins and a CASE, with two seeds each. All ran to the exact answer.

@@ -12,4 +12,4 @@
 
 **Cost.** None. Such a window still takes time that is quadratic in its partition.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 60 such windows with DuckDB, and all were equal. A LEAD by two, a LAST_VALUE and a partitioned NTH_VALUE over a million NULLs each left no node busy after a cancel.

@@ -16,3 +16,4 @@
 
 **Who tried to break it.** A tester who did not write it opened 16 portals of 1 MB on each of 50 connections, and took one row from each. The later ones were refused, and a coordinator of
 512 MiB peaked at 250. Portals that were only described left it at 138.
+A tester who did not write it opened cursors of 5 MB until the 28th was refused, at a `--memory` of 1,000. That user could still run a query and fetch an earlier cursor to its end, and could then declare another.

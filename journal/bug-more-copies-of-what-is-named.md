@@ -13,4 +13,5 @@ at a hard limit of 4 GiB. As one key of a CUBE it took 1.3 GiB. Any reader could
 
 **Cost.** A new limit, in docs/sql.md.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it found that [a filter over a long union, and nested BETWEENs, still abort a coordinator](bug-copies-that-the-optimizer-makes.md). TPC-H at scale 0.2 and TPC-DS at 0.1 all equalled DuckDB.
+Of seven large queries that ran before, one is now over the limit: a CTE with a list of 100,000 values, used twelve times.

@@ -19,4 +19,5 @@ any expression in its columns or its joins.
 **Cost.** One more copy and hash of a large answer, and a hash of a pipe at each reading; neither was timed. An outer query holds its subqueries' rows in memory. Format: an earlier release skips the lines of history that this one
 has written and not yet loaded. This one reads theirs.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it looked for harm to sound answers, and damaged no file. Answers of over 16 MiB with NULLs and long texts equalled DuckDB in JSON, Python, Flight SQL, an export, PostgreSQL's text and binary,
+a cursor and a COPY, and by way of an INSERT, an UPDATE and a CTE. CSV and Parquet from a pipe loaded whole, and SQL around bounds answered as before.

@@ -17,3 +17,4 @@ came back as a double, with no notice.
 that the subquery sums. A sum of integers is a decimal there, so `//` keeps its fraction, as it did before.
 
 After that attempt: that a selected column with the name of a CTE was refused. Only names after the FROM count now.
+A third tester hid a CTE's name in three more ways, after a subquery, after a column called `select` and in a bare FROM. Each was refused.

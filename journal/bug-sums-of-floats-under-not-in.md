@@ -14,3 +14,4 @@
 
 **Who tried to break it.** A tester who did not write it tried some 100 such subqueries under an OR. Those that do not name the outer row were right. Those that do, and select an expression or an alias, had begun to fail with this fix.
 They are left alone again, and have `test_a_correlated_expression_may_be_sought_under_an_or`.
+Another tester then ran 42 such queries, 36 of them correlated. None differed from DuckDB, and none that had run before was refused. Six, [of one form](bug-a-nameless-subquery-under-an-or.md), still are.

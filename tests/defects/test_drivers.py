@@ -169,6 +169,21 @@ def test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
     cluster.check("SELECT ROUND(d::NUMERIC, 4), n::NUMERIC % 3::NUMERIC, LOG(2::NUMERIC, n::NUMERIC) FROM (SELECT 12.34 AS d, 8 AS n)")
 
 
+@pytest.mark.xfail
+def test_a_key_that_is_a_bare_numeric_may_be_rounded(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 12.34 AS d")
+    cluster.check("SELECT ROUND(d::NUMERIC, 4), COUNT(*) FROM t GROUP BY d::NUMERIC")
+
+
+@pytest.mark.xfail
+def test_a_stored_text_that_is_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT '0.123456789' AS s")
+    with pytest.raises(Refused, match="three places"):
+        cluster.sql("SELECT ROUND(s::NUMERIC, 5) FROM t")
+
+
 @pytest.mark.xfail(strict=True)
 def test_what_ibis_rounds_is_rounded_once(up):
     """DuckDB gives 0.13 for this SQL too, but Ibis writes it for PostgreSQL."""

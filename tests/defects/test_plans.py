@@ -362,6 +362,12 @@ def test_distinct_values_of_a_correlated_expression_may_be_sought_under_an_or(up
     on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
 
 
+@pytest.mark.xfail
+def test_a_column_of_a_subquery_with_no_name_may_be_sought_under_an_or(up):
+    rows = "SELECT x FROM (SELECT kind, id + 1 AS x FROM orders) WHERE kind = o.kind"
+    with_orders(up).check(f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
+
+
 def test_a_correlated_expression_may_be_sought_under_an_or(up):
     cluster = with_orders(up)
     for rows in ["m.id + 1 FROM orders m WHERE m.kind = o.kind + 1", "m.id AS x FROM orders m WHERE m.state = o.state"]:

@@ -688,6 +688,24 @@ def test_no_other_way_to_name_a_long_expression_takes_a_coordinators_memory(up, 
         cluster.check(f"SELECT a, SUM(a), MIN(a + 1) FROM (SELECT {item} FROM t) s WHERE a > 0 GROUP BY a")
 
 
+@pytest.mark.apart
+@pytest.mark.xfail
+@pytest.mark.parametrize("copier", ["union", "between"])
+def test_no_copies_that_the_optimizer_makes_of_a_long_expression_take_a_coordinators_memory(up, copier):
+    cluster = up(SMALL)
+    resource.prlimit(cluster.nodes["coordinator-0"]["pid"], resource.RLIMIT_DATA, (4 << 30, 4 << 30))
+    cluster.load("t", "SELECT 1 AS x")
+    test = f"x IN ({','.join(map(str, range(20_000)))})"
+    branches = " UNION ALL ".join(f"SELECT x + {n} AS x FROM t" for n in range(60))
+    sql = {
+        "union": f"SELECT COUNT(*) FROM ({branches}) WHERE {test}",
+        "between": f"SELECT {'(' * 6}({test})::INT{' BETWEEN 1 AND x)::INT' * 6} FROM t",
+    }[copier]
+    with killed_afterwards(cluster):
+        ask(cluster, sql, cluster.tokens["reader"])
+        assert peak_mib(cluster) < 512
+
+
 MEGABYTES = "SELECT repeat('x', 1000) || id FROM t LIMIT {}000"
 
 

@@ -453,6 +453,14 @@ def test_a_cast_hides_no_constant_that_is_refused(up):
 
 
 @pytest.mark.xfail
+@pytest.mark.parametrize(
+    "call", ["LAG(id, CASE 'year' WHEN 'year' THEN 12 ELSE 1 END) OVER (ORDER BY id)", "STRING_AGG(state, COALESCE(NULL, ',') ORDER BY id)"]
+)
+def test_a_computed_constant_that_is_not_null_is_not_refused_as_one(up, call):
+    with_orders(up).check(f"SELECT {call} FROM orders")
+
+
+@pytest.mark.xfail
 def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
     cluster = up(FLAGS)
     cluster.load("t", "SELECT '-0.0'::DOUBLE AS x")
