@@ -6,15 +6,18 @@
 
 **Cause.** A table counted as untouched if it had no receipt of another's load. Corrections have no receipts.
 
-**Fix.** The transaction notes the table's mark after each of its own changes (`OwnTable`), and drops it only with that mark and no retention. For a change that is
-under way, or was cancelled, the history's corrections are counted.
+**Fix.** The transaction notes the table's mark after each of its own changes (`OwnTable`), and drops it only with that mark and no retention. The history's corrections
+since a change began are counted, and one is taken for its own only if that change was a correction that ended well and changed something.
 
-**Test.** `test_a_rollback_drops_a_table_that_it_has_corrected_*` in tests/defects/test_lake.py.
+**Test.** `test_a_rollback_drops_a_table_that_it_has_corrected_*` and `test_a_rollback_takes_nobody_elses_correction_*` in tests/defects/test_lake.py.
 
-**Cost.** None. Another's correction is still taken for the transaction's own if it lands during one of those that changes no row.
+**Cost.** If the transaction's own correction is cancelled but takes effect, its table stays, and ROLLBACK says so.
 
 **Who tried to break it.** A tester who did not write it saw the table stay after another's UPDATE and ALTER. In 26 transactions that made a table, tried their
 own changes on it and outlasted the history, ROLLBACK still dropped it. No race was tried.
 
 Another rolled back some 70 tables after their history had lapsed, with and without an ALTER or INSERT through another
 coordinator, and others after a `--replace`, a `sync`, an `undo`, a DELETE and renamings. Just those that another had changed stayed, with an error. In 150 races with an UPDATE, the 16 that were acknowledged kept their table.
+
+A third saw the table dropped when the other client's UPDATE landed during a DELETE of the transaction's that found no row, or after one that was cancelled.
+Both are mended, as above. Nobody has tried to break that mend.

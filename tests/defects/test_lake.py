@@ -1250,6 +1250,26 @@ def test_a_rollback_drops_a_table_that_it_has_corrected_but_none_that_somebody_e
     assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["t0", "t1", "t2"]
 
 
+@pytest.mark.parametrize("own", ["changes no row", "is cancelled"])
+def test_a_rollback_takes_nobody_elses_correction_for_one_of_its_own_that_made_none(up, own):
+    cluster = up(f"{SMALL} --layout fixed")
+    cluster.load("source", "SELECT range AS n, md5(range::TEXT) AS s FROM range(300)")
+    for table, is_theirs_too in [("shared", True), ("alone", False)]:
+        with postgres(cluster) as connection, ThreadPoolExecutor(1) as pool:
+            connection.execute(f"BEGIN; CREATE TABLE {table} AS SELECT * FROM source")
+            slow = f"DELETE FROM {table} WHERE levenshtein(repeat(s, 60), repeat(reverse(s), 60)) = 1"
+            deleting = pool.submit(connection.execute, slow)
+            time.sleep(0.4)
+            if own == "is cancelled":
+                connection.cancel()
+            if is_theirs_too:
+                cluster.sql(f"UPDATE {table} SET n = -1 WHERE n = 1")
+            assert isinstance(deleting.exception(), (psycopg.errors.QueryCanceled, type(None)))
+            with pytest.raises(psycopg.Error, match="not rolled back") if is_theirs_too else contextlib.nullcontext():
+                connection.execute("ROLLBACK")
+    assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["shared", "source"]
+
+
 def test_a_rollback_drops_no_table_that_somebody_else_has_made(up):
     """It is a race, so there are many tries."""
     cluster = up(SMALL)

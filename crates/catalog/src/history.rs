@@ -95,13 +95,18 @@ impl OwnTable {
         self.id
     }
 
-    /// Comes before a load with this id, or else a correction.
-    pub fn begin_change(&mut self, history: &History, load_id: Option<&str>) {
+    /// Comes before a load with this id, or else a correction. Returns the latest version, if nobody else has changed the table.
+    pub fn begin_change(&mut self, history: &History, load_id: Option<&str>) -> Option<u64> {
         self.end_change(history);
-        if history.has_only(self) {
-            self.changing = Some((history.latest().version, load_id.is_none()));
-        }
+        let since = history.has_only(self).then(|| history.latest().version);
+        self.changing = load_id.and(since).map(|since| (since, false));
         self.loads.extend(load_id.map(String::from));
+        since
+    }
+
+    /// A correction has no receipt, so one is taken for this client's only once that is known to have made one.
+    pub fn has_corrected(&mut self, since: Option<u64>) {
+        self.changing = since.map(|since| (since, true));
     }
 
     /// From now on the mark speaks for it, which outlasts the history.

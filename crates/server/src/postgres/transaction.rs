@@ -182,15 +182,20 @@ impl Transaction {
         table: &str,
         load_id: Option<&str>,
         gateway: &Gateway,
-        running: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+        running: impl Future<Output = Result<(T, String)>>,
+    ) -> Result<(T, String)> {
         let own = self.added.iter_mut().rev().find_map(|added| match added {
             Added::Table(own) if own.name() == table => Some(own),
             _ => None,
         });
         let (catalog, Some(own)) = (&gateway.coordinator.catalog, own) else { return running.await };
-        own.begin_change(&catalog.referenced(), load_id);
+        let since = own.begin_change(&catalog.referenced(), load_id);
         let outcome = running.await;
+        if let (None, Ok((_, words))) = (load_id, &outcome)
+            && !["deleted 0 rows", "updated 0 rows"].contains(&words.as_str())
+        {
+            own.has_corrected(since);
+        }
         if outcome.as_ref().err().is_none_or(changed_nothing) {
             own.end_change(&catalog.referenced());
         }
