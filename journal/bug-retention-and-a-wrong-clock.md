@@ -15,6 +15,8 @@ coordinator's clock, what that should show by the steady clock, and the median o
 holds retention back for a day. Workers answer one more request. If most machines are wrong from before the coordinator starts, and rows are dated by them, that is
 just what a long shutdown looks like, and older rows expire.
 
+**What is left.** That last case was run, and 1 row of 101 stayed: `test_rows_outlast_clocks_*` in tests/defects/test_remnants.py is expected to fail.
+
 **Who tried to break it.** A tester who did not write it gave a retention to 14 tables of dates and times, with NULLs, rows in 9999, only future rows, and rows
 before 1970. Each kept just the rows that it should. No clock was changed.
 

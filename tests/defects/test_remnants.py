@@ -1,0 +1,150 @@
+"""Open bugs, mostly what is left of those that were fixed in part. Each has a line under the README's known issues."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from test_durability import count
+from test_lake import postgres
+from test_liveness import ROWS, Query, start  # noqa: F401
+from test_operations import LONG_AGO, RECENT, expire, give_clock
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_rows_outlast_clocks_that_were_all_wrong_from_the_start_and_have_dated_a_row(up):
+    cluster = up("--workers 2")
+    cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    give_clock(cluster, cluster.nodes, "+730d")
+    cluster.sql("INSERT INTO t SELECT 0, current_date")
+    expire(cluster, "t")
+    assert count(cluster) == 101
+
+
+def names(cluster, kind):
+    return [row[0] for row in cluster.sql(f"SHOW {kind}")]
+
+
+def roll_back(connection):
+    """It may say that something stays."""
+    with contextlib.suppress(psycopg.Error):
+        connection.execute("ROLLBACK")
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_rollback_drops_no_view_that_somebody_else_made_again_alike_before_the_history_begins(up):
+    cluster = up("--workers 2 --coordinator-flag=--history-seconds=1")
+    # A busy machine takes longer to shorten the history.
+    for seconds in [12, 30, 60]:
+        with postgres(cluster) as connection:
+            connection.execute(f"BEGIN; CREATE VIEW v{seconds} AS SELECT 1 AS n")
+            cluster.sql(f"CREATE OR REPLACE VIEW v{seconds} AS SELECT 1 AS n")
+            for n in range(seconds):
+                cluster.sql(f"CREATE OR REPLACE VIEW later AS SELECT {n} AS n")
+                time.sleep(1)
+            roll_back(connection)
+        assert f"v{seconds}" in names(cluster, "VIEWS")
+
+
+@pytest.mark.xfail(strict=False)
+def test_a_rollback_drops_no_view_that_somebody_else_made_after_its_own_was_cancelled(up):
+    """It is a race, so there are many tries, spread over the time that the statement takes."""
+    cluster = up("--workers 2 --layout fixed")
+    for turn in range(150):
+        sql = f"CREATE VIEW v{turn} AS SELECT 1 AS n"
+        with postgres(cluster) as connection:
+            connection.execute("BEGIN")
+            cancel = threading.Timer(turn % 15 / 5000, connection.cancel)
+            cancel.start()
+            with contextlib.suppress(psycopg.Error):
+                connection.execute(sql)
+            cancel.join()
+            is_made = cluster.run("query", sql, check=False).returncode == 0
+            roll_back(connection)
+        assert not is_made or f"v{turn}" in names(cluster, "VIEWS")
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_definition_waits_for_one_of_two_workers_that_is_slow_to_restart(up):
+    cluster = up("--workers 2")
+    cluster.manage("stop", "worker-1")
+    with ThreadPoolExecutor() as pool:
+        creating = pool.submit(cluster.run, "query", "CREATE TABLE t (id BIGINT)")
+        with contextlib.suppress(TimeoutError):
+            creating.exception(20)
+        cluster.start("worker-1")
+        creating.result()
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(raises=AssertionError)
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "WHERE b.id IN (SELECT odd FROM c WHERE odd IN (SELECT id FROM a))",
+        "WHERE b.id + 2 IN (SELECT odd FROM c)",
+        "WHERE b.half IN (SELECT odd FROM c)",
+        "LEFT JOIN c ON even = b.id WHERE even IS NULL",
+    ],
+    ids=["nested", "expression", "repeated", "left_join"],
+)
+def test_H24_a_hot_key_is_not_listed_before_it_is_dropped_in_another_way(start, rest):  # noqa: F811
+    """Each condition keeps the odd ids of b, and so none of the hot key's 2 x 10^10 pairs."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, i % 200000 AS half, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i % 200000 * 2 + 1 AS odd, odd - 1 AS even, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
+    assert Query(cluster, f"SELECT SUM(sqrt(a.id + b.id)) FROM a JOIN b ON a.k = b.k {rest}").outcome(8) == "exact"
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("t", "SELECT range AS v FROM range(600000)")
+    assert Query(cluster, "SELECT COUNT(*) FROM t WHERE v > ALL (SELECT v FROM t WHERE v < 560000)").outcome(8) == "exact"
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(raises=AssertionError)
+def test_two_counts_of_distinct_values_spill_as_one_does(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
+    cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
+    cluster.check("SELECT COUNT(DISTINCT s), COUNT(DISTINCT h) FROM t")
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(strict=False)
+def test_a_coordinator_that_wakes_in_an_outage_sends_no_round(up):
+    """It must be paused just as a round is on its way, so there are many queries and several tries."""
+    cluster = up("--workers 2 --copies 1 --layout fixed")
+    cluster.load("t", "SELECT hash(range) % 1000 AS x FROM range(1000000)")
+    narrowed, ended = [], threading.Event()
+
+    def follow():
+        while not ended.is_set():
+            read = None
+            for update in cluster.updates("SELECT AVG(x) FROM t", max_step=1 / 128):
+                if update["rows"] and update["state"] != "exact" and update["inputs"] != read:
+                    narrowed.append(time.monotonic())
+                read = update["inputs"]
+
+    with ThreadPoolExecutor(8) as pool:
+        followers = [pool.submit(follow) for _ in range(8)]
+        try:
+            for _ in range(8):
+                time.sleep(0.7)
+                cluster.pause("coordinator-0"), cluster.pause("worker-1")
+                time.sleep(1.3)
+                woke = time.monotonic()
+                cluster.resume("coordinator-0")
+                time.sleep(0.5)
+                late = [at - woke for at in narrowed[:] if at > woke]
+                cluster.resume("worker-1")
+                assert not late
+        finally:
+            ended.set()
+            cluster.resume("coordinator-0"), cluster.resume("worker-1")
+        [follower.result() for follower in followers]
