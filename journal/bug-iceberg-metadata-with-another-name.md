@@ -1,12 +1,16 @@
-# An Iceberg table is still loaded as it once was, in two odd layouts (open)
+# An Iceberg table was still loaded as it once was, in two odd layouts
 
 **How it showed.** The load succeeded, and lacked the last commit's rows, when the newest metadata was called `00002-abcdef.metadata.json`, or when an older
 one was copied to `metadata/old/metadata/v99.metadata.json`. Both were made by hand. No writer was seen to leave either.
 
 **Found by.** A tester of [the last fix](bug-iceberg-metadata-that-is-not-current.md).
 
-**Cause.** A file whose name has neither usual form is passed over, though it may be newer. And any folder that is called `metadata` counts as the table's own.
+**Cause.** A file whose name had neither usual form was passed over, though it might be newer. And any folder that was called `metadata` counted as the table's own.
 
-**Fix.** None yet. A file that is passed over could be read, and the folder refused if that one's `metadata-log` has the chosen file.
+**Fix.** Only the topmost files count. If one of another form bears the next commit's number, the folder is refused, and the user names the file.
 
-**Test.** `test_L08_older_iceberg_metadata_*` in tests/defects/test_lake.py is expected to fail.
+**Test.** `test_L08_older_iceberg_metadata_*` in tests/defects/test_lake.py.
+
+**Cost.** That refusal.
+
+**Who tried to break it.** Nobody yet.

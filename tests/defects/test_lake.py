@@ -412,7 +412,6 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("oddity", ["nested copy", "other name"])
 def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, oddity):
     cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
@@ -1363,13 +1362,22 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_beside_a_column_that_i
     assert cluster.sql("SELECT * FROM days") == [[2, 3, 7]] * 2
 
 
-@pytest.mark.parametrize("first", ["id", pytest.param("Column1", marks=pytest.mark.xfail)])
+@pytest.mark.parametrize("first", ["id", "Column1"])
 def test_flags_mean_a_tables_own_columns_though_the_first_is_named_like_a_number(up, tmp_path, first):
     cluster = up(SMALL)
     cluster.run("load", "t", write(tmp_path / "first.csv", f"{first},a,b\n0,1,2\n"))
     more = write(tmp_path / "more.csv", "10,11,12\n")
     cluster.run("load", "t", more, "--header", "no", "--skip", first, "--merge-schema")
     assert cluster.sql("SELECT * FROM t ORDER BY a") == [[0, 1, 2], [None, 11, 12]]
+
+
+def test_flags_that_may_mean_a_column_or_a_fields_number_are_refused(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.run("load", "t", write(tmp_path / "first.csv", "column1,a,b\n0,1,2\n"))
+    more = write(tmp_path / "more.csv", "10,11,12\n")
+    for flag in ["--skip", "--columns"]:
+        assert not accepts(cluster, "load", "t", more, "--header", "no", flag, "column1", "--merge-schema")
+    assert cluster.sql("SELECT * FROM t") == [[0, 1, 2]]
 
 
 def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):

@@ -42,17 +42,32 @@ fn metadata_files(place: &str) -> Result<Vec<String>> {
 /// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name or folder is a copy, or a commit that never took place.
 /// A commit that lost a race leaves two of one number, and so does a table that was dropped and made again.
 pub fn newest_metadata(place: &str) -> Result<String> {
-    let number = |file: &str| -> Option<u64> {
+    let depth = |file: &String| file.matches('/').count();
+    let files = metadata_files(place)?.into_iter().min_set_by_key(depth);
+    let name_of = |file: &str| {
         let (folder, name) = metadata_stem(file)?.rsplit_once('/')?;
-        folder.ends_with("/metadata").then_some(())?;
-        let of_a_catalog = || name.split_once('-').filter(|(_, id)| uuid::Uuid::try_parse(id).is_ok());
-        name.strip_prefix('v').or_else(|| Some(of_a_catalog()?.0))?.parse().ok()
+        folder.ends_with("/metadata").then(|| name.to_owned())
     };
-    let numbered = metadata_files(place)?.into_iter().filter_map(|file| Some((number(&file)?, file)));
+    let number = |file: &str| -> Option<u64> {
+        let name = name_of(file)?;
+        let of_a_catalog = || name.split_once('-').filter(|(_, id)| uuid::Uuid::try_parse(id).is_ok());
+        let digits = name.strip_prefix('v').or_else(|| Some(of_a_catalog()?.0))?;
+        digits.parse().ok().filter(|_| !digits.starts_with('+'))
+    };
+    let numbered = files.iter().filter_map(|file| Some((number(file)?, file.clone())));
     let numbered = Vec::from_iter(numbered.into_group_map().into_iter().sorted());
     let unknown =
         || bad_file("only its Iceberg catalog knows which metadata file is current; name that file");
-    let Some([newest]) = numbered.last().map(|(_, files)| &files[..]) else { return Err(unknown()) };
+    let Some((last, [newest])) = numbered.last().map(|(last, files)| (last, &files[..])) else {
+        return Err(unknown());
+    };
+    // A name of some other form may be the next commit's all the same.
+    let is_next = |file: &String| {
+        name_of(file).and_then(|name| name.split_once('-')?.0.parse().ok()) == Some(last.saturating_add(1))
+    };
+    if files.iter().any(is_next) {
+        return Err(unknown());
+    }
     // The numbers of a later table either meet those of the first, or lie below them all.
     let telling = numbered.iter().enumerate().filter(|(at, (_, files))| *at == 0 || files.len() > 1);
     let table = read_metadata(newest)?["table-uuid"].take();
