@@ -347,7 +347,8 @@ impl Catalog {
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
-        let _turn = self.turn.lock().await;
+        // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
+        let _turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
         loop {
             if must_be_confirmed {
                 self.standing().until_confirmed().await?;

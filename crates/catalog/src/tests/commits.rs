@@ -161,6 +161,20 @@ async fn every_reader_of_the_embedded_log_sees_the_same_winners() {
 }
 
 #[tokio::test]
+async fn a_commit_that_waits_out_a_doubt_does_not_hold_up_the_entries_that_end_it() {
+    let (_dir, catalog) = cluster().await;
+    catalog.standing().doubt();
+    let ending = async {
+        // Long enough for the commit to have taken its turn.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        catalog.skip_past(catalog.known().version).await.unwrap();
+        catalog.standing().confirm(catalog.standing().lapse().await);
+    };
+    let both = async { tokio::join!(catalog.commit(Change::Sweep { horizon: 0 }), ending) };
+    tokio::time::timeout(Duration::from_secs(60), both).await.expect("each waits for the other").0.unwrap();
+}
+
+#[tokio::test]
 async fn the_columns_that_a_load_had_outlast_a_checkpoint() {
     let (dir, catalog) = cluster().await;
     for (id, name) in [("first", "a"), ("second", "b")] {
