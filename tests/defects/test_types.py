@@ -452,7 +452,6 @@ def test_a_cast_hides_no_constant_that_is_refused(up):
         check_unless_refused(cluster, f"SELECT {call} FROM orders")
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize(
     "call", ["LAG(id, CASE 'year' WHEN 'year' THEN 12 ELSE 1 END) OVER (ORDER BY id)", "STRING_AGG(state, COALESCE(NULL, ',') ORDER BY id)"]
 )

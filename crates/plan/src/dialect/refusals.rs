@@ -3,10 +3,13 @@
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{NullEquality, Result, ScalarValue, not_impl_err};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, not_impl_err};
+use datafusion::logical_expr::expr::NullTreatment;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits,
 };
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::adapt::{Adapter, constant};
 use super::spelling::has_zone;
@@ -109,7 +112,8 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             }
             ("lag" | "lead", [value, _, default]) if is_zoned(default, value) => ZONED,
             ("lag" | "lead", [_, offset, _])
-                if call.params.null_treatment.is_some() && constant(offset) == Some(0) =>
+                if call.params.null_treatment == Some(NullTreatment::IgnoreNulls)
+                    && constant(offset) == Some(0) =>
             {
                 "under IGNORE NULLS, an offset of 0 takes no default"
             }
@@ -169,7 +173,12 @@ fn may_be_null(constant: &Expr) -> bool {
             other => matches!(other, Expr::Case(_) | Expr::TryCast(_)),
         })
     };
+    let worked_out = || {
+        let simplifier = ExprSimplifier::new(SimplifyContext::default());
+        simplifier.simplify(simplifier.coerce(constant.clone(), &DFSchema::empty())?)
+    };
     constant.exists(gives_null).unwrap_or(true)
+        && !worked_out().is_ok_and(|it| it.as_literal().is_some_and(|value| !value.is_null()))
 }
 
 fn takes_pairs(aggregate: &str) -> bool {
