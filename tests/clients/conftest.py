@@ -13,7 +13,7 @@ import subprocess
 import time
 import urllib.request
 import uuid
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -39,6 +39,15 @@ TABLES = {
 LOPSIDED = "SELECT GREATEST(shop, 19900) AS shops, AVG(amount) AS mean FROM sales GROUP BY 1 ORDER BY 1"
 BY_REGION = "SELECT region, AVG(amount) AS mean FROM sales GROUP BY region ORDER BY region"
 KINDS = "SELECT * FROM kinds ORDER BY id"
+
+
+def is_stopped(pid):
+    """A process runs on until one of its threads has had a core, and has taken the signal."""
+    states = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            states.append((thread / "stat").read_text().rsplit(")", 1)[1].split()[0])
+    return set(states) <= set("TZX")
 
 
 def eventually(condition):
@@ -116,6 +125,7 @@ class Cluster:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         try:
+            eventually(lambda: all(map(is_stopped, pids)))
             yield
         finally:
             for pid in pids:

@@ -453,11 +453,13 @@ def forget_folder(folder):
     (folder / "cluster.json").write_text(json.dumps(described))
 
 
-@pytest.mark.parametrize("original", ["in_place", "moved"])
+@pytest.mark.parametrize("original", ["in_place", "moved", "of_an_earlier_release"])
 def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, original):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
+    if original == "of_an_earlier_release":
+        forget_folder(cluster.dir)
     trial = copy.copy(cluster)
     trial.dir = shutil.copytree(cluster.dir, cluster.folder / "trial")
     try:
@@ -467,6 +469,9 @@ def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(up, original):
         with pytest.raises(AssertionError, match="is a copy of"):
             trial.manage("up")
         cluster.manage("down")
+        if original == "of_an_earlier_release":
+            described = json.loads((file := trial.dir / "cluster.json").read_text())
+            file.write_text(json.dumps(described | {"dir": str(cluster.dir)}))
         trial.manage("up")
         trial.sql("DELETE FROM t WHERE id >= 10")
         cluster.manage("up")
