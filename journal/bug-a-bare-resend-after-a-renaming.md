@@ -2,6 +2,8 @@
 
 **How it showed.** A client that sent none of `table_id`, `since` and `id_is_random` repeated a load after its table was renamed, and made a second table.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [Such a load](bug-a-resent-load-after-a-renaming.md) cannot be told from one that is meant for a new table of the old name.
 
 **Fix.** It is refused, and told where its rows are, for as long as the first is in the history.

@@ -4,6 +4,8 @@
 one Sync, and an `executemany` that failed half way counted twice when it was run again. After `BEGIN`, CREATE TABLE AS, GRANT and views outlasted
 the ROLLBACK (promise D37).
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** To PostgreSQL's clients each of those is a transaction, and here every change takes effect at once.
 
 **Fix.** `postgres/transaction.rs` judges each change by its plan, and no longer by its words. One that only adds (a table, a view, an INSERT's rows) runs, and is

@@ -2,6 +2,8 @@
 
 **How it showed.** `ballpark query 'DROP TABLE t' > /dev/full` dropped the table and failed.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [Only a broken pipe](bug-a-load-with-no-reader.md) was passed over.
 
 **Fix.** No failure to write fails a change, and a warning that cannot be written is no panic.

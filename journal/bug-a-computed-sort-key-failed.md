@@ -4,6 +4,8 @@
 requirements" if a key compared a float or the value of a function. That was new with [our own sorts](the-rules-that-are-trusted.md).
 So was the failure of `ROW_NUMBER() OVER (ORDER BY 1)` with no column beside it. `COUNT(*)` over `ORDER BY random() LIMIT 5` had always failed.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** To see whether rows are in a key's order, DataFusion works out the key's range. It cannot for such keys, and then takes even
 rows that have just been sorted for unsorted. And a sort by a constant or by `random()` alone was left with no column.
 

@@ -3,6 +3,8 @@
 **How it showed.** `(SELECT COUNT(*) FROM calls WHERE CAST(began AS DATE) IN (o.day))` gave 2,143 rows for 600, each with a count of 1.
 So did `1 = 0 OR ..`, `NOT .. <> ..`, and a key that every branch of an OR has. A grouped EXISTS lost rows.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion groups such a subquery by the column under the cast. A key was given a column of its own to prevent that, but only
 if it was written as an equality, and not if the simplifier made it one.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `DATE '0001-01-01' + 739000` and `DATE '9999-12-31' + TIME '10:30'` failed with an overflow.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** As in [Q21](bug-q21-nanoseconds.md), DataFusion goes by way of nanoseconds.
 
 **Fix.** Days are added as days, and a time of day as microseconds.

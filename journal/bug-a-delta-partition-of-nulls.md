@@ -2,6 +2,8 @@
 
 **How it showed.** The log said NULL, the file had a column of that name with 9 in it, and 9 was loaded.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A NULL partition value was left out, so it was never compared with the file's.
 
 **Fix.** It is compared like any other, and a file that differs is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** It did in a file that had no `price`, and in one that was not among those looked at.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** L22 spared a dotted name only beside its namesake, and only in the sample.
 
 **Fix.** In CSV and Parquet a name means another only if that is a field of a struct. Each file is checked as it is read.

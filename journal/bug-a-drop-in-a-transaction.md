@@ -2,6 +2,8 @@
 
 **How it showed.** The check of the promises ran `BEGIN; DROP TABLE t; ROLLBACK`, and the rows were gone. So were a column's.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only INSERT, UPDATE and DELETE were refused in a transaction.
 
 **Fix.** So are ALTER TABLE, and the DROP of a table that has rows. What loses no rows still runs, since drivers open transactions

@@ -2,6 +2,8 @@
 
 **How it showed.** The chunk went to a second worker, and the client then sent the whole load again, so one file ended all four.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The loss of a worker is transient, whatever caused it.
 
 **Fix.** A worker is asked whether it is running just before it gets a chunk. If two in turn are then lost over the same chunk, the load fails for good, and names the file. One loss cannot be told from a machine's failure.

@@ -3,6 +3,8 @@
 **How it showed.** With the footer's first field marked as a text, a deep schema or a list of two billion row groups got past the
 check of L04.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The check skips a field by the type that it says, and the library reads it by the type that it ought to have.
 
 **Fix.** Every field that the format knows must have the type that the format gives it.

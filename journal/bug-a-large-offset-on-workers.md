@@ -3,6 +3,8 @@
 **How it showed.** After [H23](bug-h23-merging-what-was-spilled.md), `ORDER BY s LIMIT 5 OFFSET 1900000` failed with `out_of_memory` on workers of 768 MiB, and
 now and then on those of its test, which also passed without that fix.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The second attempt took the limit off the sort, but left it on the merge above. datafusion-distributed handed it down again.
 
 **Fix.** There the limit is a step of its own, above the merge.

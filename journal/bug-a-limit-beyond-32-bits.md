@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT id FROM t LIMIT 4294967296` gave no rows, and called that exact. So did `LIMIT 9223372036854775807 OFFSET 1`, which is how some drivers ask for no limit.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion writes the limit of each stream, and an OFFSET, into 32 bits when a plan goes to a worker.
 
 **Fix.** A stream has no limit of its own if that would not fit. A plan with such an OFFSET runs on its coordinator.

@@ -2,6 +2,8 @@
 
 **How it showed.** `load --where "year(day) > 2000"` kept a row whose day was infinite, which DuckDB leaves out.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The guard of [Q20](bug-q20-infinite-dates.md) is put in only where a stored range reaches infinity, and a file has none.
 
 **Fix.** The filter of a load is always guarded. It compares infinite dates, and fails if it would compute with one.

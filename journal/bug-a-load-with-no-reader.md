@@ -3,6 +3,8 @@
 **How it showed.** With its output piped to a reader that had left, `ballpark load` stored its rows and exited 101, so a script
 would load them again.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** `println!` panics on a broken pipe. L43 mended only `query`.
 
 **Fix.** The client's commands carry on when their messages cannot be written.

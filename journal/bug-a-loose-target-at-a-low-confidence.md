@@ -2,6 +2,8 @@
 
 **How it showed.** With a confidence of 0.3, `until` of 0.25 and a mean near zero, none of 45 stopped intervals held.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** I12's limit of 0.25 asks for eight standard errors only at 95%. At 30% it asks for one and a half.
 
 **Fix.** Below 95% the limit shrinks with the normal quantile.

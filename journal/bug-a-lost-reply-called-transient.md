@@ -2,6 +2,8 @@
 
 **How it showed.** Its error was `transient`, so a program that goes by that would write twice.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** L30 stopped the client's own repeat, and left the error as it was.
 
 **Fix.** It is not transient, and says that the write may have taken effect.

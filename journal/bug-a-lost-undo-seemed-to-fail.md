@@ -2,6 +2,8 @@
 
 **How it showed.** Its coordinator was paused, and the command said only that it did not answer. A sibling of D26.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only statements were given the warning.
 
 **Fix.** `undo` says too that it may have taken effect.

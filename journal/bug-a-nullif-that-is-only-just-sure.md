@@ -2,6 +2,8 @@
 
 **How it showed.** In a search by random nested queries, `NULLIF(total, 0)` of a signed total near zero held 81% of the intervals that were stated.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A choice whose other branch is NULL has no interval until its test is sure. A total under two half-widths from zero is sure only when
 its estimate has strayed, so just those intervals were stated. I10 had moved that gate, and not allowed for it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A file of some kilobytes had one page of 600 MiB, which a worker with `--memory=512` decompressed.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The library reserves what a page's header claims.
 
 **Fix.** The start of each header is read first, and a page is refused if it is over 128 MiB and an eighth of the memory. That

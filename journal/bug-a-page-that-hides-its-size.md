@@ -2,6 +2,8 @@
 
 **How it showed.** A header with a mistyped field, or with its size twice, took a worker with `--memory=512` past it (L04). So did a page in gzip or Brotli whose header understated it.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [Only the usual first bytes](bug-a-page-larger-than-memory.md) of a header were looked at. And with gzip, Brotli and framed LZ4 the library decompresses to the end, whatever the header says.
 
 **Fix.** `read/pages.rs` checks the whole header as a footer is checked, and the library gets only those bytes. Pages in those codecs are first decompressed into nothing, up to their claim.

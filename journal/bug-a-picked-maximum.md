@@ -2,6 +2,8 @@
 
 **How it showed.** In a search for picks that earn no allowance, `SELECT lane, MAX(mean) .. ORDER BY 2 LIMIT 2` covered 56%.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The ends of such a maximum come from its members' intervals, but were treated as certain. They cut the widened
 interval back to what it had been.
 

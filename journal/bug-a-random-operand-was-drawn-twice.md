@@ -2,6 +2,8 @@
 
 **How it showed.** `WHERE random() BETWEEN 0.2 AND 0.3` kept 24% of the rows. A COALESCE whose last argument was a constant gave NULL.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** BETWEEN, COALESCE and some INs are written out as comparisons or a CASE, each with a copy of the operand.
 
 **Fix.** A `random()` in such an operand is drawn in a step ahead (`sql/ahead.rs`). So is a correlated value that is sought with

@@ -3,6 +3,8 @@
 **How it showed.** A query that was older than `--history-seconds` lost its coordinator, and its token was refused with `snapshot_gone`. An export of a dropped
 table broke off after its coordinator had been paused for 6 s.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Checkpoints took no account of readers. The sweep did, but only of those on coordinators that answered at that moment.
 
 **Fix.** Both go by the oldest snapshot that any coordinator has lately been reading (`cluster/upkeep/readers`). A reader is remembered for the length of the

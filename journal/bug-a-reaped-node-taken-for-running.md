@@ -2,6 +2,8 @@
 
 **How it showed.** A checker of promises reported that a worker had died. Its log showed that the checker had killed it while setting up, and never started it again.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A process counted as dead only in the state `Z` with one thread. While it is reaped its state is `X`, and it has none. So a node that had just been
 seen dead could be seen running, and was then not started. The fault suite had the same test, and would have failed `nodes_stay_up` now and then.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After RENAME, DROP or ADD COLUMN, a job that ran again under its id was refused, as other rows or as other columns, with the advice to take another id.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A digest depends on the columns' names and types, and a repeat was read in those that the table has now.
 
 **Fix.** The catalog remembers what a table was whenever its columns change after a load. A repeat, a replacement's too, is read as that. One that has the new names is

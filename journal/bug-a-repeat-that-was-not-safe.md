@@ -3,6 +3,8 @@
 **How it showed.** With one host up, `DROP VIEW IF EXISTS` failed with `outcome_unknown`, and succeeded when it was repeated. A
 rollback of the catalog would have brought the view back. So it was with `CREATE VIEW IF NOT EXISTS` and `CREATE TABLE IF NOT EXISTS ... AS`.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The planner finds that these have nothing to do, so they never came to [D12's rule](bug-d12-unwitnessed-changes.md).
 
 **Fix.** A statement that finds nothing to do waits until the catalog that it read is on two hosts.

@@ -2,6 +2,8 @@
 
 **How it showed.** The reply to a load was lost, the table was renamed, and the next attempt made a table under the old name. That was so for a load that created its table under an id of the user's, for a restore, and for every load from Python. A slow first attempt did the same, after a renaming or a drop.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A load id counts within one table, and [these loads had no table's id](bug-d16-table-by-name.md) to carry.
 
 **Fix.** A client says at which version it began. A table that has had the id since then, under that name, is the load's own. The Python client now sends that, or says that its id is random. The catalog also refuses an attempt whose load has gone in since it began, to a table that no longer has the name.

@@ -3,6 +3,8 @@
 **How it showed.** Over PostgreSQL, `BEGIN; DROP TABLE t; ROLLBACK` reported success, and the table was gone. Only a notice had
 warned of it.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Drivers begin transactions unasked, so only changes of rows are refused in one.
 
 **Fix.** A ROLLBACK fails if there is a change that it would have had to undo. The table is still gone, since there are no

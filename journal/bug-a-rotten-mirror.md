@@ -2,6 +2,8 @@
 
 **How it showed.** A damaged entry stayed in the mirror, which went on counting as a copy until the worker was restarted.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A mirror was read whole only when it was opened.
 
 **Fix.** The worker reads it again every 5 s, or less often if it is large, and begins it again if it is damaged. Its next

@@ -3,6 +3,8 @@
 **How it showed.** `greedy::a_large_spill_is_merged_within_memory` failed every time on 32 cores with the build that ships, and
 passed before this round's fixes.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** It had been close to the limit, and had often needed its second attempt. Which fix used up the rest was not traced. The
 likeliest is the memory that each stream's aggregate is now granted (H23).
 

@@ -4,6 +4,8 @@
 groups, all of them should decide when an answer is usable. So it was with a share or a `ROLLUP` over them, a NULL group of the large table's key,
 a `HAVING` that keeps idle lanes, and a `LIMIT` under `COALESCE(SUM(loss), 0) DESC`.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Such a join is sampled as an inner one. I23 kept it from stopping only under a `LIMIT`, and took any descending aggregate to put the idle groups last.
 And what a pilot had measured of the inner join, with the filters of its `ON`, narrowed the values that the small table's keys could have.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT id FROM (.. ORDER BY amount) WHERE id IN (SELECT ..) LIMIT 5` gave any five rows, and so did a correlated subquery in the select list.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Such a condition or value becomes a join, which keeps no order.
 
 **Fix.** The rows are numbered before that step, and sorted by their numbers after it (`plan/sql/order.rs`).

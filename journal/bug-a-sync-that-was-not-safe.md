@@ -3,6 +3,8 @@
 **How it showed.** A `sync` committed while only one host could mirror the catalog, and failed with `outcome_unknown`. Run again, it said that the table was in step
 and exited 0. A loss of the catalog and that host would have lost the rows.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The command finds for itself that there is nothing to do, so it never came to [the rule for repeats](bug-a-repeat-that-was-not-safe.md). Nor did a
 `load` that finds that an interrupted run of itself had committed.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** 94936452793661.12 was said to have too many digits for a DOUBLE, since the fix of L18.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The double ends in .125, and Rust prints that tie as .13.
 
 **Fix.** A number fits if it is as short as the shortest, and is the double rounded to even.

@@ -3,6 +3,8 @@
 **How it showed.** The catalog was lost, and its coordinator started with the flag. The first worker to announce itself had missed
 a load. With every worker up, the count was 1,000 for 1,005.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A trusted catalog served as soon as it had any entry. Its next entry then overruled the longer mirrors.
 
 **Fix.** It waits for the workers as any other does, until none has come for 2 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** pandas writes whole numbers so when their column has a NULL.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [The guard](bug-narrow-columns-changed-values.md) knew whole numbers only without a point.
 
 **Fix.** Zeros after the point are passed over.

@@ -3,6 +3,8 @@
 **How it showed.** With a worker's files one could start a coordinator with one's own tokens and read any table, list and cancel everybody's queries,
 and drop a table by adding the entry to a mirror.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** All nodes had one certificate, and believed each other.
 
 **Fix.** A coordinator asks with the catalog's certificate, which no worker has. Each connection's role is found at its handshake, and the router refuses a

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT 'a' || chr(0) || 'b'` showed `a`.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** PostgreSQL has no such texts, so most of what is built on libpq takes the byte for the end.
 
 **Fix.** In the text format such a value is an error, with the code that PostgreSQL gives it. Binary results, COPY and the other protocols carry it whole.

@@ -3,6 +3,8 @@
 **How it showed.** `id < 0 OR id NOT IN (SELECT id + 1 FROM t)` took 0.4 s on 130,000 rows before [our own simplifier](the-rules-that-are-trusted.md),
 and after it had not ended when given up, at 4 s. A plain `EXISTS (SELECT 1 FROM t)` had always been as slow.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Such a NOT IN asks whether its subquery has any row, in case the value is NULL. DataFusion's simplifier dropped that where no value
 could be. The question is a join with no key, which lists all pairs.
 

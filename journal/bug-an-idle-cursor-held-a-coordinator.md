@@ -2,6 +2,8 @@
 
 **How it showed.** It waited without limit for the session to fetch the rest. So it did for one that had sent part of an exchange.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A connection that is owed rows was never sent away.
 
 **Fix.** Once the coordinator is stopping, any connection that sends nothing for 10 s is.

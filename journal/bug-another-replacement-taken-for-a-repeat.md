@@ -2,6 +2,8 @@
 
 **How it showed.** `load --replace-where` was interrupted after its rows had gone in. The same files with another condition then deleted nothing, and the command exited 0.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [The note of a load's id](bug-d07-long-load-run-again.md) was named after all of the command but what it replaces.
 
 **Fix.** Its name now depends on that too.

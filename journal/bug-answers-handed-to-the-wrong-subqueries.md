@@ -2,6 +2,8 @@
 
 **How it showed.** A count of 7 for 500, where an `IN` had an empty subquery and what it sought held a subquery too.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A block's subqueries were matched with their answers by their order. An empty answer dropped the sought expression, and with it one of them.
 
 **Fix.** They are matched by their plans.

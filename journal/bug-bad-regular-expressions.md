@@ -2,6 +2,8 @@
 
 **How it showed.** `regexp_replace(s, '(', '')` failed with `internal`.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion passes on the error of the library, which was of no kind that we knew.
 
 **Fix.** It is `bad_value`.

@@ -2,6 +2,8 @@
 
 **How it showed.** `MAX(NULL::INT)` beside `MAX(NULL::DECIMAL)`, or `SUM(id * 2.5::INT)` beside `SUM(id * 2.5)`, failed with a duplicate name.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion leaves casts out of its names. Ours are labelled for that reason, but those of constants were not.
 
 **Fix.** They are too, unless a statement has over 500 of them, as rows and long lists do.

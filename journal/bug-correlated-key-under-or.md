@@ -3,6 +3,8 @@
 **How it showed.** TPC-DS query 41 failed with "Physical plan does not support logical expression ScalarSubquery", once the
 simplifier had been replaced.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The new one lifts a key that every alternative has out of the OR, but took no column of the outer query for a key.
 
 **Fix.** It does.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of four machines were destroyed after a `--replace` had staged its rows. It exited 0 with segments on no disk, and the table could never be read again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Publishing counted the names that the catalog listed, and the catalog lists a holder long after it is lost.
 
 **Fix.** The staged segments are adopted into a delivery and confirmed like a plain load's, which also makes any copy that is missing. The catalog refuses a publication unless each segment that it moves was just confirmed on enough hosts that still stand. A publication is retried by the same code as a load. A DELETE that finds no rows now waits for the witnesses too, since an earlier attempt that is not yet safe may be the reason.

@@ -2,6 +2,8 @@
 
 **How it showed.** A retention's DELETE was held up. The retention was set to NULL and old rows were loaded. On its retry the DELETE took all 500 of them.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The retention and its limit were worked out once, and the correction caught up on whatever was loaded later.
 
 **Fix.** Each attempt works the limit out again from the table as it is, and stops if that differs. The correction names the retention, and the catalog refuses it if the table no longer has that one. So a `--replace` with older rows, which moves the limit back, is safe too.

@@ -2,6 +2,8 @@
 
 **How it showed.** Both succeeded, and nothing could be restored, not even the earlier backup.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each removed the files that its own list did not name.
 
 **Fix.** A backup locks its folder, and a second one is refused. A restore shares the lock, so no file goes from under it, and it

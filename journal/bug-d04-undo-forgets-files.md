@@ -2,6 +2,8 @@
 
 **How it showed.** `undo` brought the old rows back, but not the record of their files, so the next `sync` loaded them again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A correction could only forget files. It also forgot a file that a later load had brought too.
 
 **Fix.** A correction can give files back. An undo works out the record of each file that the load touched from the loads in history that still stand.

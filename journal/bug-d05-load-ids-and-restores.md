@@ -2,6 +2,8 @@
 
 **How it showed.** A job that ran again after a restore loaded its rows a second time.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A backup had no receipts.
 
 **Fix.** It has each table's, and a restore enters them with the rows. A restored

@@ -2,6 +2,8 @@
 
 **How it showed.** `sync` made the table while a restore was on its way, and every row counted twice.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The restore looked for the table once, and then made an ordinary load.
 
 **Fix.** A load can say that it must create its table (`NO_TABLE` as its `table_id`), which the catalog checks as the entry lands. A restore says so.

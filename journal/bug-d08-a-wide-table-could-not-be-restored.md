@@ -2,6 +2,8 @@
 
 **How it showed.** With 300 columns of text, or texts of 8 KB, the restore failed with "a batch is over 256 MiB".
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A segment was read 65,536 rows at a time, however wide.
 
 **Fix.** Batches are sized by bytes, and carry only the texts that they show. Backups that were made before can be restored.

@@ -3,6 +3,8 @@
 **How it showed.** Three workers became twelve, a load was acknowledged, and the catalog was put back. With every worker up it
 answered 1,000 for 1,000,000, and swept the copies.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The entry that added workers was mirrored only on the witnesses that it made. The old catalog knew none of those, asked
 the old workers, and was certain on their word.
 

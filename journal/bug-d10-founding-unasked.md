@@ -3,6 +3,8 @@
 **How it showed.** The machine with the embedded catalog and one worker was replaced. A load was acknowledged with one copy, and
 the count was 5 for 1,005.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A coordinator founded a cluster whenever it found the log empty, and running workers never spoke to it again. D11 let
 one host suffice.
 

@@ -3,6 +3,8 @@
 **How it showed.** The catalog and the coordinator's folder were lost, the old workers were down, and a new one came. The cluster
 served, with no tables, and would have taken loads. So it did on a catalog that was rolled back to before its first worker.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [The first fix](bug-d10-founding-unasked.md) took silence for proof that there had been no cluster. No disk in reach can tell the two apart.
 
 **Fix.** Only the operator can. A catalog with no workers serves only with `--new-cluster`, or on the word of a coordinator that is serving.

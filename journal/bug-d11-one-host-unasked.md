@@ -2,6 +2,8 @@
 
 **How it showed.** With three copies wanted, one host and no `--allow-one-host`, a load was acknowledged.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The embedded catalog implied the flag.
 
 **Fix.** It does not. Publications, corrections and undos make the same check as loads.

@@ -3,6 +3,8 @@
 **How it showed.** With two of three workers down both succeeded, and a rollback of the catalog brought back the table and the
 grant.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Changes with no rows threw the witnesses' failure away. `retire` and `grow` never asked them.
 
 **Fix.** Every acknowledgment passes through `make_safe` in cluster/witness. A change that is not on two hosts within a second

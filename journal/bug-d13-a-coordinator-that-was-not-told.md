@@ -3,6 +3,8 @@
 **How it showed.** One coordinator could not reach another, which went on reading the catalog. Between two of its reads a row was acknowledged,
 and the catalog put back. It answered without the row until a witness announced itself, and for good if none could.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [An acknowledgment](bug-d13-sleeping-through-a-rollback.md) does not wait for a coordinator that is out of reach, and that one had not lapsed.
 
 **Fix.** Where there are several coordinators, each read for a client also asks three workers for [their marks](bug-d14-a-witness-rolled-back.md), side by side with

@@ -3,6 +3,8 @@
 **How it showed.** One coordinator was paused while a load went through another and the catalog was put back. It woke, and
 answered without the load for good.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** It had never seen the load, so the log had not grown shorter. Workers were asked only once, at the start.
 
 **Fix.** Before a change is acknowledged, the other coordinators are made to read it, or given 1.2 s to. A coordinator that has

@@ -3,6 +3,8 @@
 **How it showed.** A load had two witnesses. One was put back with the catalog, and the other was down. Answers lacked the load, even when the
 coordinator's own disk and those of other workers were current.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only the witnesses knew of the load, and all hosts but one had answered.
 
 **Fix.** Once a change is witnessed, and before it is acknowledged, its version and fingerprint are synced in the folder of every coordinator in reach, and of

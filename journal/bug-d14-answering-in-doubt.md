@@ -3,6 +3,8 @@
 **How it showed.** A load was acknowledged with one worker down. The catalog was put back, only that worker was up, and the exact
 answer lacked the load.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A coordinator that could not be certain served all the same, after 3 s.
 
 **Fix.** It waits, and tells its clients and its log which workers it needs. To make that rare, another coordinator that is

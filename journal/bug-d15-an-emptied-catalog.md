@@ -3,6 +3,8 @@
 **How it showed.** With the embedded catalog's folder lost and three mirrors in reach, nothing was answered until an operator
 copied one by hand.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The coordinator founded another cluster at once, and then turned away the workers that could have mended it.
 
 **Fix.** An empty log is no longer founded unasked ([D10](bug-d10-founding-unasked.md)). It takes the mirror of the first worker

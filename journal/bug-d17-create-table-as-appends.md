@@ -2,6 +2,8 @@
 
 **How it showed.** A load made the table while the statement was reading. It said "created", and had added its rows to that table.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** It guarded only against another `CREATE TABLE AS`, by a fixed load id.
 
 **Fix.** It must create its table, as [a restore must](bug-d06-restore-appends.md), and otherwise fails with `table_exists`.

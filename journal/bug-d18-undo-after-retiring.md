@@ -2,6 +2,8 @@
 
 **How it showed.** Rows were replaced, and their two holders retired. The only copies left with them.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only the latest snapshot's segments were looked at before a worker was dismissed.
 
 **Fix.** A retiring worker that answers stays for as long as history has any of its files.

@@ -3,6 +3,8 @@
 **How it showed.** Two workers came back on other addresses. A coordinator later put their old ones back, and queries waited with
 every worker up.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A request that was dropped stayed among those waiting for the next commit.
 
 **Fix.** It leaves with its request. Before a join is committed, the coordinator calls the worker at the address that it gave, and

@@ -2,6 +2,8 @@
 
 **How it showed.** Both were acknowledged, and the table had the rows of both.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A replacement that saw no table became an append, which the catalog let into a table made since.
 
 **Fix.** That append must create the table. If it cannot, it is made again as a replacement.

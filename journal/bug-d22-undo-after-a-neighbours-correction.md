@@ -2,6 +2,8 @@
 
 **How it showed.** Four small loads were compacted, and a row of the first was deleted. The fourth then could not be undone. Nor could the first of two replacements, once the second had been undone.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An undo could only unwind merges whose segments were untouched.
 
 **Fix.** A correction's entry keeps what it does to rows. Where unwinding fails, the undo takes the table from before the load, adds the later loads' own segments, and makes each later correction again. It is refused if one of them matches a row of the load. The same brings back replaced rows after other rows were corrected. Loads that were undone, and renamings, no longer count as corrections.

@@ -2,6 +2,8 @@
 
 **How it showed.** After ALTER TABLE on `query_history`, nothing more was added to it.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The coordinators loaded a fixed list of columns.
 
 **Fix.** They load the table's columns, by name, with NULL in any others. A statement that would leave that name without the

@@ -2,6 +2,8 @@
 
 **How it showed.** `backup DIR` deleted `DIR/unfinished`, with all that was in it. So did a worker.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Opening a store cleared the folder in which it keeps drafts.
 
 **Fix.** Only files that are named as drafts are removed. An export, which would have replaced a pipe or a device, refuses one.

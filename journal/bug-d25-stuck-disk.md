@@ -2,6 +2,8 @@
 
 **How it showed.** Reads hung on one worker of five, which still answered pings. A load hung, and the copies of a lost machine were never made again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A coordinator waits for a worker for as long as it is alive, and cannot tell a stuck disk from a long queue.
 
 **Fix.** The worker times every call to its disk. While opening a segment has taken over 10 s, or anything else over 60 s, it fails the builds, copies, counts and inventories that would wait. Loads then go to the next host, and upkeep takes it for absent.

@@ -2,6 +2,8 @@
 
 **How it showed.** The catalog took the entry and then could not be read. The error was `catalog_unavailable`, so a client would run it again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only the last attempt's error was reported.
 
 **Fix.** Once a commit has had no answer, any later failure of that load or publication is `outcome_unknown`.

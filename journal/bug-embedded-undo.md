@@ -2,6 +2,8 @@
 
 **How it showed.** The manual gives 15 minutes.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** It was started with `--history-seconds=10`, to free its disk sooner.
 
 **Fix.** A new embedded cluster keeps the usual history.

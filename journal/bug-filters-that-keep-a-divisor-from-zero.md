@@ -3,6 +3,8 @@
 **How it showed.** After I13's fix, `AVG(revenue / miles)` had no interval under `miles NOT IN (0, ..)`, `miles IS DISTINCT FROM 0`, `miles * 2 > 10`,
 `miles > hours` or a test of two tables. Nor had `POWER(margin, 0.5)` under `margin > 0`. All had one before.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only a comparison of the bare divisor with a constant, on its own table, was known to rule zero out.
 
 **Fix.** Lists, `IS DISTINCT FROM`, multiples, the stored ranges of other columns and tests of several tables now count. A test that may

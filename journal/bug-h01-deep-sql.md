@@ -3,6 +3,8 @@
 **How it showed.** `SELECT 1 + 1 + ..` overflowed the stack of each coordinator that the client tried. So did chains of INTERVAL
 and `[]`, a wide tuple, and on workers the filter of an import (S28).
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Rewrites copied expressions before their depth had been checked, and the parser does not count some of its own levels.
 A list with a NULL became a chain of ORs as long as itself.
 

@@ -3,6 +3,8 @@
 **How it showed.** Forty CTEs of 60 operators aborted the coordinator. Two stored views did so at every listing of the tables,
 even after a restart (H03).
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The operators of a merged expression were counted, but not its depth, and stacks had 2 MiB.
 
 **Fix.** `sql/bulk.rs` bounds the depth too, of every expression of every step, and the conditions that may be joined into one.

@@ -3,6 +3,8 @@
 **How it showed.** A CUBE of 26 columns took gigabytes in the planner. One of 30 was refused for memory, and its threads grew on
 (H05).
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The sets were listed before they were counted, in steps that never yield.
 
 **Fix.** They are counted in the syntax tree, across all the items of a GROUP BY.

@@ -3,6 +3,8 @@
 **How it showed.** An IN list of 140,000 integers was planned for over a minute after its client had left. Two of them kept
 everybody else from a first line.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each item's type was compared with every other's, repeated columns got ever longer names, and nothing could interrupt a
 plan. A disconnect freed the user's place, but not the thread.
 

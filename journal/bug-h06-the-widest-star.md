@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT *` over twenty tables of 500 columns kept a thread for 13 s after its timeout of 1 s.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A profile shows DataFusion spelling out the name of each column of a select list again for each later one, in a search for UNNEST. That loop calls
 nothing of ours, so it cannot be interrupted.
 

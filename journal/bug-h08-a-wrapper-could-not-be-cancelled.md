@@ -2,6 +2,8 @@
 
 **How it showed.** Once the subquery had ended, the rest ran unlisted, and `ballpark cancel` found no such query.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only the subquery had a place among a coordinator's queries.
 
 **Fix.** The rest takes one too, under the same id and with the whole SQL.

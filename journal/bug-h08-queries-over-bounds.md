@@ -2,6 +2,8 @@
 
 **How it showed.** Two psql queries with a slow window over a subquery's `_low` column silenced a coordinator of two cores, long after their clients had left.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The part of the query around the subquery ran on a thread that serves the network, and nothing could stop it.
 
 **Fix.** It takes a turn and a sandbox like any small exact-only query (`exact/local.rs`), with the same means of stopping windows and dear functions.

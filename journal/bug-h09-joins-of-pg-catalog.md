@@ -2,6 +2,8 @@
 
 **How it showed.** Two cross joins whose condition rejects every row took both turns for good, and nobody could list tables until a restart.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The time limit could fire only when the join yielded, and the thread held the turn.
 
 **Fix.** These queries run in a sandbox, which closes at the limit or when the client leaves, and their joins can be stopped. Their turns go by user.

@@ -2,6 +2,8 @@
 
 **How it showed.** Workers stayed busy for 7 to 14 s after the cancel, to the end of every segment that they had begun.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Counting and rewriting ran on threads that had nothing to look at, and under no lease.
 
 **Fix.** Work that is put on a pool or a blocking thread is told when nobody waits for it (`memory/overseer.rs`), and every expression asks between

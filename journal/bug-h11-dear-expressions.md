@@ -2,6 +2,8 @@
 
 **How it showed.** With `levenshtein` over long texts, workers ran for over 20 s after the cancel, on both paths.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An expression was computed for a whole frame or batch at once, which was bounded only in bytes.
 
 **Fix.** Functions whose cost is the product of two lengths (`levenshtein`, regular expressions, LIKE, `translate`, the trims) take a few rows at a time, and ask

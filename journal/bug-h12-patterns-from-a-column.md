@@ -2,6 +2,8 @@
 
 **How it showed.** A regular expression that differs from row to row took a worker of 512 MiB past 2.5 GB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion keeps every pattern that it has compiled until the end of the batch.
 
 **Fix.** The rows are sorted by pattern, and the function is called for four patterns at a time. Those of a LIKE are sorted too, since it compiles one anew whenever it changes.

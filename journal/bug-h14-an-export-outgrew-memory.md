@@ -2,6 +2,8 @@
 
 **How it showed.** A table with texts of 1 KB took a coordinator to 1.2 GB under `--memory=256`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Four whole segments were held both as files and decoded, a row group had a million rows however wide, and exports were
 not counted.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With four long queries of one reader running, nobody's MEDIAN reached exact. With eight recursive ones, not even `SELECT 1` did.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Turns went to whoever came first, each for a query's whole life.
 
 **Fix.** The next turn is that of the user who has the fewest. Turns that have lasted 2 s no longer stand in the way of a user who has under half as

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight queries of a table whose only copy was down kept a query of another table from beginning.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An exact-only query kept its turn while it was held up.
 
 **Fix.** It gives the turn up, and takes another, by its age, when its rows are in reach again.

@@ -2,6 +2,8 @@
 
 **How it showed.** A modest query failed with `out_of_memory` beside a greedy one. Of 16 queries that each fit, 14 failed together.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Every sandbox was charged with the growth of the whole process, and the second such refusal was final.
 
 **Fix.** When a node is short, the oldest query's attempt is spared and the others make way, the last to open first, and try again after a pause that grows to about 5 s

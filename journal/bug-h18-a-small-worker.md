@@ -2,6 +2,8 @@
 
 **How it showed.** With one worker of 64 MiB among three, a query failed with `out_of_memory`. It passed when that worker was dead.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The refusal counted as the user's error, so no other copy was tried.
 
 **Fix.** A task that a worker has no memory for goes to another holder, and so does a read of an exact-only scan. An exact-only attempt that runs out

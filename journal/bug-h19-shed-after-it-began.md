@@ -2,6 +2,8 @@
 
 **How it showed.** Of twelve queries whose groups each fit the coordinator, eight failed, some after showing estimates.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A query that found the memory for totals taken by others neither waited nor spilled.
 
 **Fix.** It goes on by the exact-only path, as one that is too large by itself does. Waiting with its totals in hand could leave all of them waiting for each other.

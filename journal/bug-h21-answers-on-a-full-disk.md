@@ -2,6 +2,8 @@
 
 **How it showed.** On a coordinator with a full disk, a query with an answer of over 16 MiB was run again four times a second for ever.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A failed write counted as a passing fault, which an exact-only query never gives up on.
 
 **Fix.** A full disk is `too_large_to_spill`, whether the write is ours or DataFusion's. As before, the coordinator tries alone once, in case only a worker's disk is full.

@@ -2,6 +2,8 @@
 
 **How it showed.** A shuffled join that outgrew `--shuffle-memory` said `running` or `waiting` for ever.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A parcel that could not be spilled was a passing fault, and was tried again on the same disk.
 
 **Fix.** The query goes on by the exact-only path, which answers or fails with `too_large_to_spill`.

@@ -2,6 +2,8 @@
 
 **How it showed.** A ROLLUP of two million rows under a RANK failed with `out_of_memory`, with its workers half empty. So did `ORDER BY .. LIMIT 5 OFFSET 1900000`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An aggregate cannot spill while it merges what it has spilled. It then holds blocks of 2 MiB for each key of text, which was more than the 8 MiB
 that an operator was sure of. A sort under a LIMIT keeps all of its first rows in memory.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two tables shared one hot key, and a third dropped nearly all of its 2 × 10¹⁰ pairs. With estimates there was no end in 30 s, and without, it took under a second.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A third table was joined to its neighbour first only if it had under 30,000 rows.
 
 **Fix.** So is a larger one, if its filters or the range of its key show that it drops most of its neighbour's rows. The catalog has no counts of hot keys, so a

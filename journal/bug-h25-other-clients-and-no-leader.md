@@ -2,6 +2,8 @@
 
 **How it showed.** With the members paused, PostgreSQL and Flight clients waited 5 s for their error. With members that answered but had no leader, HTTP was silent for 3 s.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [The first fix](bug-h25-silence-without-the-catalog.md) was only for queries over HTTP, and waited out an election.
 
 **Fix.** Every read for a client, be it a query, a listing, an export, a backup or the start of a load, is refused after 1.2 s if the members are out of sight.

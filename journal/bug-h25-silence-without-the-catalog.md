@@ -2,6 +2,8 @@
 
 **How it showed.** With the members paused, a query got neither a line nor a refusal.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A first line names a snapshot, and the read of it waited out its 5 s.
 
 **Fix.** A query over HTTP is refused with `catalog_unavailable` after 1.2 s if most members show no sign of life, or if the log

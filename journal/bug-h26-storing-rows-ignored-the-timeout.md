@@ -2,6 +2,8 @@
 
 **How it showed.** With its worker paused, `INSERT INTO z SELECT 2` outlasted a `statement_timeout` of 1 s. Storing also went on for a client that was out of reach.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only the query was raced against those, so that `timeout` would always mean that nothing had changed.
 
 **Fix.** Storing is too, up to the moment when the commit begins. That is never cut short.

@@ -2,6 +2,8 @@
 
 **How it showed.** A SELECT that failed with `timeout` ran for ever under CREATE TABLE AS or INSERT.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only statements that return rows were raced against the limit. Nor did the others notice a client that was out of reach.
 
 **Fix.** The query inside is treated as any query, in both respects. Storing its rows is not cut short, so `timeout` always means that nothing changed.

@@ -2,6 +2,8 @@
 
 **How it showed.** `arrow_cast(.., 'FixedSizeBinary(2000000000)')` took a worker far past its memory.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's own functions let a query name any Arrow type.
 
 **Fix.** No function whose name begins with `arrow_` may be written. Rewrites still use one, with types of their own choosing.

@@ -2,6 +2,8 @@
 
 **How it showed.** While one reader ran four cross joins, another's plain SUM had no row for 30 s.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Such a task runs for minutes, and kept its thread. Sixteen such queries likewise kept all of a coordinator's places for stages.
 
 **Fix.** A job that has run for a second no longer stands in the way of users who have no such job: they get threads beside it, in both lanes.

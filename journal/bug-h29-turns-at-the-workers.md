@@ -2,6 +2,8 @@
 
 **How it showed.** A look-up through one coordinator waited 25 s while 39 later queries ended through another.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A worker refused a fifth attempt and kept no queue. One coordinator filled each place at once, and the other only polled.
 
 **Fix.** Attempts wait at the worker, by user and then by age. One that waits only for older ones gives up all its places after 2 s and asks again, so

@@ -2,6 +2,8 @@
 
 **How it showed.** An export of a table broke off if it outlasted `--history-seconds`, and the table was corrected or compacted meanwhile.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only queries kept their snapshots from the sweep, and each file was located through the history.
 
 **Fix.** An export pins its snapshot for as long as it runs, and locates files from its own list of segments, or else [by asking](bug-p09-segments-that-moved.md).

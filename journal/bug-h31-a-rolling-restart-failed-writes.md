@@ -2,6 +2,8 @@
 
 **How it showed.** While one of two coordinators drained, half of the INSERTs failed with `stopping`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The clients never sent a write elsewhere, even one that had been refused before any work.
 
 **Fix.** The terminal and Python tell a request that never began, since it was refused or could not connect, from one whose reply

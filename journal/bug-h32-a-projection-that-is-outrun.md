@@ -2,6 +2,8 @@
 
 **How it showed.** With a small load every second and a refresh that took over 4 s, a projection stayed behind for good, and many loads waited 4 s in vain.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A load gave up its refresh after 4 s, and the leader's step took in only what was pending as it began.
 
 **Fix.** A load that finds the projection still behind, after one before it gave up, lets the leader finish and then brings its own refresh, within a minute.

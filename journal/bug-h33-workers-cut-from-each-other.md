@@ -2,6 +2,8 @@
 
 **How it showed.** The coordinator reached every worker, but they did not reach each other. A join with estimates said `waiting` for as long as that lasted.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only workers supply each other with lookups and parcels, and a task is tried for ever.
 
 **Fix.** If tasks still fail after 12 s in which no partition has come in, and every segment has been in the coordinator's reach, the query goes on without

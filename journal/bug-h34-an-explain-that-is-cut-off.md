@@ -2,6 +2,8 @@
 
 **How it showed.** On a coordinator that was cut off from the workers, an EXPLAIN with a pilot said `waiting` for as long as the cut lasted.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Its pilot ran outside the loop that watches a query.
 
 **Fix.** It runs inside. So it is also bound by its user's time limit, and stops while its client is out of reach.

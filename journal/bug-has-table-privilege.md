@@ -2,6 +2,8 @@
 
 **How it showed.** A tool was told that its user could read a closed table, or delete from any. `has_schema_privilege` let a reader create.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Both were constants.
 
 **Fix.** They answer from the caller's role and list of tables, by name or by id. A closed table is answered for like one that is not there.

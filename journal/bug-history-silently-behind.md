@@ -2,6 +2,8 @@
 
 **How it showed.** On a busy machine a query of `query_history` lacked the last three seconds. A query of a view of it lacked up to ten minutes.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A reader waits a second for the coordinators to add their rows, and went on in silence. They were asked only if the SQL had the table's own name.
 
 **Fix.** They are asked for a view of it too. If one has not answered in time, the answer has a notice, in HTTP's updates, PostgreSQL's notices and Flight's metadata. Waiting longer would

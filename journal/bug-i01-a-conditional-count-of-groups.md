@@ -3,6 +3,8 @@
 **How it showed.** "Lanes with no claim" stopped at 8 ± 0 where it is 4. So did `COUNT(CASE ..)`, `COUNT(NULLIF ..)` and the same
 over a window.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The outer query counted every member that was not NULL so far as sure to stay so.
 
 **Fix.** Every estimated cell has a *presence*: sure to have a value, sure to be NULL, or unsure, which is the default. It is

@@ -2,6 +2,8 @@
 
 **How it showed.** The cheapest carrier of a large lane covered 51% to 59% beside many lanes with one carrier.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The allowance was a ratio of all winners to all losers, pooled over partitions.
 
 **Fix.** A narrow lead is doubted for every kind of pick, in one place (`finish/luck`, `Contest`), by the tail of a truncated

@@ -2,6 +2,8 @@
 
 **How it showed.** Large lanes that passed `HAVING AVG(price) > 501` covered 52% to 55% beside a tail of small lanes.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Noisy small groups lay on both sides of the threshold, which made the ratio of crowds 1.
 
 **Fix.** That of [I02](bug-i02-winners-of-window-partitions.md): a group is doubted by its own lead over the threshold.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one hot key, a `ROUND` or a share, it stopped after 6% and lacked most of the 10 largest groups.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Such groups are read whole or not at all. The only guard was that the error was not zero.
 
 **Fix.** An answer is not usable while one of the groups that decide it is whole. In a nested query each row carries that mark

@@ -2,6 +2,8 @@
 
 **How it showed.** With `ROLLUP` or a subquery, it stopped with a NULL where the exact answer has a sum.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The outer query left every NULL out of its error.
 
 **Fix.** It leaves out only those that are sure to stay, by the presence of [I01](bug-i01-a-conditional-count-of-groups.md).

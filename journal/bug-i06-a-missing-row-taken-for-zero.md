@@ -2,6 +2,8 @@
 
 **How it showed.** `COALESCE(total, 0)` over a left join to a join of two aggregations stated about 0 for 125 million.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A NULL total was given the bound of an unseen group, though the inner join may drop a large group whose partner is
 unseen.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The mean month of a year that had just reached October covered about 45%.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A slack whose ends are real outcomes was carried along the tangent.
 
 **Fix.** Quotients, powers, logarithms and `EXP` widen the interval by the steepest slope within the slack. A product of two

@@ -2,6 +2,8 @@
 
 **How it showed.** "The dearest lane" was a plain cell of a stopped answer, with no notice, and mostly wrong.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The answer did not tell a provisional column from a certain one. A small table or a constant on the optional side of a
 join by estimates was not even provisional.
 

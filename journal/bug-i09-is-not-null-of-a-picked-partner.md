@@ -3,6 +3,8 @@
 **How it showed.** `CASE WHEN slow.mean IS NOT NULL`, after a left join to a HAVING, covered 55% in a column that was said to have
 no interval.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Any value passed that test for sure, and the answer did not look at the doubt of a column.
 
 **Fix.** The test goes by presence, as in [I01](bug-i01-a-conditional-count-of-groups.md), and a column with a doubt never has

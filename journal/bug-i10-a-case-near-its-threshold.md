@@ -2,6 +2,8 @@
 
 **How it showed.** Near its threshold one run in 15 stopped, and half of those missed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A test was sure once it cleared one half-width. Near the threshold only luck does that, and stopping picks just those
 runs. The rule that a divisor be known to a quarter picked likewise.
 

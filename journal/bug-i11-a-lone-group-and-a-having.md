@@ -2,6 +2,8 @@
 
 **How it showed.** One that truly fell just short was shown in one run of 20, and covered about half of those.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only groups that were picked by size had a narrow lead doubted.
 
 **Fix.** That of [I02](bug-i02-winners-of-window-partitions.md).

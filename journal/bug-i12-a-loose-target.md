@@ -2,6 +2,8 @@
 
 **How it showed.** With `until` of 1 and a mean near zero, one stopped interval in eight held.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The target is relative to the estimate, so only those far from zero met it.
 
 **Fix.** A target looser than 0.25 is taken as 0.25, which takes an estimate eight standard errors from zero. The answer is still

@@ -2,6 +2,8 @@
 
 **How it showed.** `AVG(revenue / miles)` with one shipment of no miles stopped within 1% of a finite number.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The bound of a quotient left a divisor of zero out.
 
 **Fix.** A quotient is unbounded if its divisor may be zero, and so is a logarithm, a remainder of floats, and a sine or the like

@@ -2,6 +2,8 @@
 
 **How it showed.** Under shared reads, which switched themselves on, some groups' intervals missed in 200 repeats of 200.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Queries of the same half minute read the same sixteenth of each partition first, so a repeat was no new sample.
 
 **Fix.** The common order is gone, with its panel and its circular scan. Drawing the zones by each query's own seed would have been independent, but would

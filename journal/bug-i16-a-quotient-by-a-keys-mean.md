@@ -2,6 +2,8 @@
 
 **How it showed.** A sum of quotients by each key's mean of signed values covered 68%.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The mean was lent its column's least size.
 
 **Fix.** It is bounded as a difference is: by its range alone.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one partition, long keys and `max_step`, the first interval covered 86%.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each stratum only masked one shared order, so its pairs lay at the same distance. Where neighbours are alike, all
 differences were small together.
 

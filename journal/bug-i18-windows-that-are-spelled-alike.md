@@ -2,6 +2,8 @@
 
 **How it showed.** A share was stopped at 1 ± 0 while the group that the filter drops was unseen.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A frame was named by its text alone, so the bounds of different groups cancelled.
 
 **Fix.** Its name includes the step that it belongs to.

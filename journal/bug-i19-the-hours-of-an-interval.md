@@ -2,6 +2,8 @@
 
 **How it showed.** `SUM(EXTRACT(hour FROM delay * INTERVAL 1 minute))` covered about half of the time.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only a difference of timestamps has its hours carried into days.
 
 **Fix.** Any other interval is bounded by its length where that is known, and otherwise not at all.

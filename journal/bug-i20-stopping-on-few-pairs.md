@@ -2,6 +2,8 @@
 
 **How it showed.** With one partition and `max_step`, the stop covered 91%.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each of the first updates is a fresh chance of a variance that is far too low, which the factor of 1.05 does not pay
 for.
 

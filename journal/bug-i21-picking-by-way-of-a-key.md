@@ -3,6 +3,8 @@
 **How it showed.** `WHERE lane = (SELECT lane .. ORDER BY mean LIMIT 1)` covered about 30%. So did `FIRST_VALUE`, a flag, and `IS
 NULL` after a left join.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only comparisons of estimated numbers were seen as picks, and an aggregate dropped those of its rows.
 
 **Fix.** Any test, join key, anti join or sort key that is not certain is a pick. If it cannot be traced to a number, each row

@@ -2,6 +2,8 @@
 
 **How it showed.** The top 3 by `COUNT(DISTINCT mode), AVG(price)` covered 55%, and so did those by an estimated text.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Which keys leave ties was guessed from their kind, and only numbers counted.
 
 **Fix.** For each row, the next key counts if a loser has the same value of this one. A key that is no number counts as having no

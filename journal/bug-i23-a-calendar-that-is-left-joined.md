@@ -3,6 +3,8 @@
 **How it showed.** The mean day stopped at twice its value, and the count of days at 184 ± 0 of 365. `ORDER BY COUNT(..) LIMIT 3`
 stopped with none of the idle lanes.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The join is sampled as an inner one, whose ranges narrowed the calendar. The days that were left were taken for all
 that there can be.
 

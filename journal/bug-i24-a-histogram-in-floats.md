@@ -2,6 +2,8 @@
 
 **How it showed.** A median of 1, with 50.2% of the rows, was stated as 2.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Millions of equal additions were all rounded the same way.
 
 **Fix.** Buckets count in doubles. Their differences are rounded to floats once, to be sent.

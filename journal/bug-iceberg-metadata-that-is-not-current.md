@@ -2,6 +2,8 @@
 
 **How it showed.** It was if its newest metadata ended in `.metadata.json.gz`, or if a copy such as `v99.backup.metadata.json` or `old/v99.metadata.json` lay beside it.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [A name](bug-l08-which-iceberg-metadata.md) was read only up to its first dot, in any folder, and that ending was unknown.
 
 **Fix.** The whole name must be one that a commit gives, in the `metadata` folder itself. Both compressed forms are read.

@@ -3,6 +3,8 @@
 **How it showed.** After any DELETE, a join that looked up a projection returned the sums of its table's columns, marked exact. Two projections of one table were
 confused likewise.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Workers know an index by its table's *edition*: the marks of its last loads, and its number of rows. A DELETE gives the table and every
 projection that it spares the same mark, and they have as many rows.
 

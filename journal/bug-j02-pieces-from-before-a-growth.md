@@ -3,6 +3,8 @@
 **How it showed.** Within 10 s of a growth of the partitions, a partitioned lookup counted 1,195,383 rows for 900,000, marked exact, and the wrong index was kept.
 With integer keys the query failed as internal.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A holder kept each partition's pieces under the index's identity and the partition's number. The identity did not say of how many partitions.
 
 **Fix.** The number of partitions is in the key of every index. An identity also went by a table's edition even where segments had been ruled out, and by

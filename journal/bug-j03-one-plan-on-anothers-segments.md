@@ -2,6 +2,8 @@
 
 **How it showed.** A query turned to a projection, its client was cut off for a second, and its two sums came back swapped, marked exact.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** When the client came back, the query was taken up on its first plan. It kept the layouts of the second, which were known only by the numbers of
 their inputs. A pilot could be given the layout of the informed plan in the same way.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** When a worker was lost during a shuffled join with a hot key, the exact sum was off in three runs of four.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A hot key's rows are dealt to the owners in turn. A lookup below the shuffle listed a key's partners in an order that differed between workers: a
 partitioned one by the arrival of its pieces, and a cached one by whether it was built before or after a compaction. The second had only been suspected, and proved real.
 

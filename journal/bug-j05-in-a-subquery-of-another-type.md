@@ -2,6 +2,8 @@
 
 **How it showed.** One price in twenty was not found, and a date sought among timestamps overflowed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The operands of IN, ANY and ALL over a subquery were left to DataFusion's coercion.
 
 **Fix.** They are unified like those of `=`, by a cast of the value or of the subquery's column.

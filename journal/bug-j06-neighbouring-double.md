@@ -2,6 +2,8 @@
 
 **How it showed.** One DECIMAL(38, 18) in four was unequal to its own DOUBLE in a join.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Arrow's cast may give the neighbouring double. It was replaced only inside a comparison, and a join's keys are bound
 apart from theirs.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `STDDEV` of a joined column failed as internal when a filter dropped a sentinel value.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** After the pilot the filter moved above the join, the column's range widened, and the variance needed a second pass. The new plan was given the old one's, which was none.
 
 **Fix.** A plan that needs a second pass does not take the place of one that needs none.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a growth, a join through an index lookup counted 1,803,299 rows for 1,820,838, marked exact.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Which keys of such a lookup are heavy depends on the number of partitions, which was not in its key. A warm worker and a cold one then gave rows
 other sizes, and so cut one partition in two ways.
 

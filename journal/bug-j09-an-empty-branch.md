@@ -2,6 +2,8 @@
 
 **How it showed.** On over 32 workers, a query that should have said `waiting` failed with "a partial is of another query".
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A merging node that had no reply answered with fresh totals, which keep moments. In the last round the other branches have bare sums.
 
 **Fix.** Totals with no groups merge into bare sums.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a key was dropped and added with another type, its projection failed to build for ever, and its table was never again compacted or split.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A projection's columns were checked by name alone, and segments that one has yet to take in are never merged.
 
 **Fix.** A correction that changes the type of a column by which a projection is joined, sharded or clustered drops the projection, as if the column had gone.

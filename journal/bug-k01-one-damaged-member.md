@@ -3,6 +3,8 @@
 **How it showed.** `--seed 7919 catalog` flipped bits under a running member. A third of a second later a coordinator said
 `catalog_forked`, and never served again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** etcd does not check what it reads from its file, and the coordinator took one member's word. It sent a damaged record
 on to a witness, which compared it with its own before looking at the checksum, and took the difference for a fork. That is the
 one path by which damage gives this error; the run itself was not kept. Damage to the key that says where the log ends was worse:

@@ -2,6 +2,8 @@
 
 **How it showed.** With the witnesses down, a query showed snapshot 18. The catalog was lost and made again from the mirrors, and 18 came to name other rows.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [A query goes ahead](bug-k02-a-number-used-twice.md) if the witnesses cannot take its snapshot, and then only the catalog knew of the number.
 
 **Fix.** Before such a number is shown, every coordinator and worker in reach is asked to note it (`cluster/witness/marks`). A coordinator that hears of a

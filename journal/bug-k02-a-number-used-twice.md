@@ -3,6 +3,8 @@
 **How it showed.** `--seed 7919 old_catalog` broke `exact_is_exact`: answers at snapshot 280 lacked a later load that was also
 acknowledged as 280.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Queries showed entries that no mirror had yet, such as upkeep's. The catalog was made anew from a mirror, and gave
 their numbers out again.
 

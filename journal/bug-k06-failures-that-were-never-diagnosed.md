@@ -11,3 +11,5 @@ Three of the five were tried again at `437cddb`, by an engineer who had not seen
 | Five errors in 1,361 queries [on 1,000 workers](../docs/separate-machines.md) | Queries in that run failed for want of memory, on workers of 1.6 GiB. Such a task [now goes to another holder](bug-h18-a-small-worker.md). | Not at that size. |
 
 **Test.** None is expected to fail, since nobody can make one fail. `test_H32_*` and `test_H18_*` have the two causes that are known.
+
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.

@@ -2,6 +2,8 @@
 
 **How it showed.** ADBC's `execute` returned for 20 INSERTs, and none was stored. A ticket that was fetched twice inserted twice.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A write ran only inside DoGet, which the driver does not wait for, and cancels with its next statement.
 
 **Fix.** A write runs within GetFlightInfo and gets no ticket, and DoGet refuses one. An update reports its count, and takes one

@@ -2,6 +2,8 @@
 
 **How it showed.** After rows were added under a partitioned folder or to a Delta table, the old sum came back, marked exact.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The copy was named after what the pattern matched, which were folders, and not after the files that the load found
 under them.
 

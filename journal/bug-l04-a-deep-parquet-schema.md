@@ -2,6 +2,8 @@
 
 **How it showed.** A Parquet file of 160 KB, 20,000 structs deep, overflowed the stack of each worker that was given it.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The library decodes a footer by recursion, and reserves what its lists claim.
 
 **Fix.** The footer is walked first, without recursion over the schema. One that is over 64 deep, or claims more items than it has

@@ -2,6 +2,8 @@
 
 **How it showed.** A categorical column of 2 MB took one with `--memory=1024` to 3 GiB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A block was sized by the average of the rows as they were encoded, and only then was each row given its own text.
 
 **Fix.** Blocks are cut by the decoded bytes of the very rows that they take (`memory/columns.rs`), and a dictionary's texts

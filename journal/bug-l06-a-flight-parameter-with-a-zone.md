@@ -2,6 +2,8 @@
 
 **How it showed.** 12:00 in Oslo was compared as 12:00 UTC.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The value was written in its own zone, and cast to TIMESTAMP, which ignores an offset.
 
 **Fix.** It is written in UTC. A dictionary is read as its value. Bytes and lists, which became their text, are refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** `FROM 'events/**/*'` gave 321 for 111.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Folders matched too, and each match was a source of its own.
 
 **Fix.** The pattern is the load's one source (L02). A folder that is there means itself, even with a bracket in its name.

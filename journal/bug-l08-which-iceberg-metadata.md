@@ -2,6 +2,8 @@
 
 **How it showed.** It loaded a table that had been dropped, or a commit that had failed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The name with the highest leading digits was taken for the newest.
 
 **Fix.** Only names that a commit gives count. If the lowest number, or any that occurs twice, belongs to a table of another UUID,

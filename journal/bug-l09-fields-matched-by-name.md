@@ -2,6 +2,8 @@
 
 **How it showed.** A field that was dropped and added again had its old values, and swapped names swapped values.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only top-level columns went by their ids.
 
 **Fix.** Fields go by their ids at every level. A value that is stored as JSON is refused if fields inside it have been renamed or

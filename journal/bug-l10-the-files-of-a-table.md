@@ -2,6 +2,8 @@
 
 **How it showed.** A Hudi table with plain partition folders, and Iceberg's hashed layout, loaded old versions of rows.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A table's root was sought only in the nearest folder with no `=` in its name.
 
 **Fix.** Every folder above a file is looked at.

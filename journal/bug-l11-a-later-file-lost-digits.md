@@ -2,6 +2,8 @@
 
 **How it showed.** A second `sync` stored 01234 as 1234, and rounded a long id.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The guards held only while a type was being guessed.
 
 **Fix.** They hold for every type that can be guessed, unless `--type` names it. The refusal gives that flag. A number too small

@@ -2,6 +2,8 @@
 
 **How it showed.** The literal for two apostrophes became one.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The statement was printed from its syntax tree.
 
 **Fix.** Each table's name is spliced into the text, and the rest stays as it was written.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no cluster, it became a line feed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The SQL passed through a pipe that was read as text.
 
 **Fix.** The pipe carries bytes.

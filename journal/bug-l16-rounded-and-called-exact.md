@@ -2,6 +2,8 @@
 
 **How it showed.** With `until` set, psql was told "this result is exact" of an id of 19 digits that had become a double.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The columns of such a query are doubles, since a client is told of them before it runs. The notice did not allow for
 that.
 

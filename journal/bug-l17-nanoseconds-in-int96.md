@@ -2,6 +2,8 @@
 
 **How it showed.** They were cut off with no word, where any other timestamp is refused.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** They are read in microseconds, since the year 9999 wraps round in nanoseconds.
 
 **Fix.** Such a column is first read as it is stored, unless `--type` permits rounding.

@@ -2,6 +2,8 @@
 
 **How it showed.** 90071992547409.93 came back as ...409.94.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Up to 17 digits were taken to fit, where only 15 are sure to.
 
 **Fix.** A longer number fits if the nearest double prints as it does. With over six places, the 17 digits that some programs

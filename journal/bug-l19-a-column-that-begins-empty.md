@@ -2,6 +2,8 @@
 
 **How it showed.** The greatest of 9 and 10 was 9.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** No evidence gave VARCHAR, which every later value fits.
 
 **Fix.** In such a column a number, a date or a boolean is unforeseen. So local files are looked at whole, and remote ones are

@@ -2,6 +2,8 @@
 
 **How it showed.** A loaded `infinity` reached psql as the cell "ERROR: Cast error".
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Arrow's formatter writes its errors into the text.
 
 **Fix.** Every way in writes text through `server/cells.rs`. An infinite date or time is written as `infinity`, and in binary as

@@ -2,6 +2,8 @@
 
 **How it showed.** A list with an infinite date was stored with the text of Arrow's error in it.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Arrow's JSON encoder writes its errors into the text.
 
 **Fix.** Dates and times inside a list, a map or a whole struct are tried first, and the file is refused with the row.

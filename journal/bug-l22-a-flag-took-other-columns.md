@@ -2,6 +2,8 @@
 
 **How it showed.** `--skip price` dropped `price.1`, and `--skip ID` dropped `id`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A name with a dot was always a field of a struct, and case never counted.
 
 **Fix.** A name that is a column of a file means no other column of that file, for `--skip`, `--columns`, `--rename` and `--type`

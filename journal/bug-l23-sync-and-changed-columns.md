@@ -2,6 +2,8 @@
 
 **How it showed.** After an Iceberg column was dropped and added again, the table kept the dropped values.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A file's version was its size, though the schema also decides its rows.
 
 **Fix.** The version also covers the ids and names of the fields that the table had. A field that is added later changes nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** A file with field ids lacked the column that it was partitioned by.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only files without ids were checked.
 
 **Fix.** Each file must have every column for which its own manifest entry has a value. One from before the table had that column

@@ -2,6 +2,8 @@
 
 **How it showed.** Files that came with ids of their own loaded into the wrong columns.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The id was preferred in both modes.
 
 **Fix.** It counts only under mapping by id.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `latest -> 2026-04-01` in a folder, that day was loaded twice.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Files were told apart by their paths.
 
 **Fix.** Of the paths under a folder that lead to one file, the one with no link is kept, and a note says so.

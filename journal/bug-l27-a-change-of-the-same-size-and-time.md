@@ -2,6 +2,8 @@
 
 **How it showed.** One of the same size and date left it in step.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A version was the size and the time of modification, which a program can set.
 
 **Fix.** It also has the time at which the inode changed. Versions that were recorded without that are compared without it.

@@ -3,6 +3,8 @@
 **How it showed.** `Decimal("0.00000001")` is sent as 1E-8, and a sum lost digits. Over HTTP the same text became 0, and a JSON
 number beyond 64 bits was rounded.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each way in chose a type from the look of the text.
 
 **Fix.** One function writes the number out, and gives it a DECIMAL if one holds it. JSON numbers pass as they were written. A

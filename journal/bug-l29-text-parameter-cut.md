@@ -2,6 +2,8 @@
 
 **How it showed.** '2026-04-01 +02', sent as a parameter for a VARCHAR, was stored as '2026-04-01'.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** JDBC writes dates so, with no type, and the server cut the offset from any such parameter.
 
 **Fix.** Parameters are passed as they are. A cast to a date or a timestamp, written or implied, reads that spelling, and any

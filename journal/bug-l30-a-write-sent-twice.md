@@ -2,6 +2,8 @@
 
 **How it showed.** `; INSERT`, or in Python an INSERT after a nested comment, ran again when its reply was lost.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The clients repeated whatever did not begin like a write.
 
 **Fix.** They repeat only what is known to read, and both grammars end a comment in the same place. The error for a lost reply says that the write may have taken

@@ -2,6 +2,8 @@
 
 **How it showed.** A view of a file went stale, and a DELETE changed what later queries of the file saw.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The copy's name was put into statements of every kind.
 
 **Fix.** Only a query, an INSERT or a CREATE TABLE AS may name a file. Any other statement is refused before anything is loaded.

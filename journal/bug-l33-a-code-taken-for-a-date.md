@@ -2,6 +2,8 @@
 
 **How it showed.** 2024-3-7A and 2024-3-7B both became 2024-03-07.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Arrow ignores what follows a short date.
 
 **Fix.** A date has only digits and two hyphens, or eight digits.

@@ -2,6 +2,8 @@
 
 **How it showed.** January 2026 became 672.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An extension type was taken for its storage.
 
 **Fix.** An extension type that is stored as numbers is refused, from a client or in a file. An index that shares a column's name,

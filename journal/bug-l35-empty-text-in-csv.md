@@ -2,6 +2,8 @@
 
 **How it showed.** Two groups of an exact answer looked the same under `--format csv`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The library quotes no empty field, unless it is alone in its line.
 
 **Fix.** The terminal writes its lines as COPY does: NULL is an empty field, and the empty text is quoted.

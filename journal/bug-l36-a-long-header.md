@@ -2,6 +2,8 @@
 
 **How it showed.** A name of over 65,535 characters did it.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Its length was used as a width in `format!`.
 
 **Fix.** Names are lined up to 60 characters.

@@ -2,6 +2,8 @@
 
 **How it showed.** CSV's 1.256 was refused under `--type`, with no flag left to give.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The parser did not know where the type came from.
 
 **Fix.** It rounds half away from zero. A double that is too large for a named FLOAT, which became infinite, is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** It began with a byte order mark, so it differed from the first.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only the mark at the start of a file was looked for.
 
 **Fix.** A row that begins with one is refused.

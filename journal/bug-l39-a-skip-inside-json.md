@@ -2,6 +2,8 @@
 
 **How it showed.** `--skip user.ssn` did nothing where `user` was kept whole.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** For JSON, the names given to `--skip` were never checked.
 
 **Fix.** A name inside a value that is stored whole is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `SET ballpark.until`, a statement that had run five times gave 4.65e18 for a count of 1,000.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** JDBC describes one portal, and reads the binary rows of all later ones by that. The check for a changed type knew only
 of the same portal.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With an `infinity` after the 65,536th row, `ballpark query` ran the query again and again.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The line was broken off, which a client takes for a lost coordinator.
 
 **Fix.** Infinite dates are written (L20). Before a long line begins, the earliest and the latest of each column of dates or times

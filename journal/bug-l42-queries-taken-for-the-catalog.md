@@ -2,6 +2,8 @@
 
 **How it showed.** Through psql, `array_to_string` of anything was empty, and 7 / 2 was 3 beside `current_schema`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** One name sends a whole query to the stand-in for pg_catalog, which has constants for functions, and DataFusion's
 arithmetic.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `ballpark query "INSERT ..." | true` cancelled the INSERT, and exited 0.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A broken pipe was taken for a reader that has all it wants, whatever the statement.
 
 **Fix.** Only a query is given up for that. A change runs to its end, and the exit status is its own, in every format.

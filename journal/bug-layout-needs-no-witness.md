@@ -2,6 +2,8 @@
 
 **How it showed.** After the fix of D12 they took effect, and failed with `outcome_unknown`. Three tests had been changed to expect that.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Every change was held to the rule for rows and rights. But a rollback of these changes no answer, and whatever is loaded
 afterwards has them mirrored with it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The first coordinator reached the catalog and the others, but no worker. It kept the lead, so nothing was repaired.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Being able to lead meant only reaching the catalog.
 
 **Fix.** One that most workers are silent to, and that another coordinator does better than, says that it cannot lead.

@@ -3,6 +3,8 @@
 **How it showed.** `load t in/*`, as a shell expands it, loaded a day twice by way of `latest`. A link to a partition of a Delta
 table loaded rows that had been overwritten.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** L26 compared files only within one source, and L10 looked only above the path as it was given.
 
 **Fix.** Files are compared across sources too, and a table is also sought above a file's real path.

@@ -2,6 +2,8 @@
 
 **How it showed.** A store answered a GET under `--allow-source` with a 307 to a place outside it, and that file was loaded.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The stores' HTTP client follows redirects, and has no switch for that.
 
 **Fix.** A reply that comes from another address than was asked is dropped unread, and the load is refused.

@@ -3,6 +3,8 @@
 **How it showed.** Under `SELECT * FROM payroll WHERE dept IN (SELECT dept FROM shared)`, a loader inserted `'board'` into `shared` and read the board's pay.
 Creating the table anew after it was dropped, or publishing a load that was staged earlier, would do the same.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The rule of [S06](bug-s06-loader-replaces-any-view.md) guarded only views.
 
 **Fix.** `require_writable` guards every statement's target, and every load, import and publication. It refuses a table that is read, however indirectly,

@@ -3,6 +3,8 @@
 **How it showed.** Through a view with `CASE WHEN dept = 'sales' THEN pay END`, or `NULLIF`, a reader who asked for Arrow found every
 hidden pay in the reply's bytes. A tuple with a text in it brought along the hidden texts of its batch.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Arrow makes a NULL by marking a value and leaving it there, and a column of text views keeps the whole buffers that it points into.
 Texts were copied as they were sent, but not those inside a tuple or a list.
 

@@ -3,6 +3,8 @@
 **How it showed.** `a<TAB>b` was restored as `ab`, without its readers, and a load went there too. A backup with a table named
 `..`, which earlier releases allowed, could not be restored whole.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The URL library drops tabs and line breaks from a segment of a path, and resolves dots.
 
 **Fix.** The client escapes each segment itself. A table named `.` or `..` is restored as `. (restored)` or `.. (restored)`, with

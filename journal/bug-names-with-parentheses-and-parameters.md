@@ -2,6 +2,8 @@
 
 **How it showed.** Under `SELECT *, upper($1)`, `price (usd)` and `price (eur)` changed places unnoticed.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [Any name with a parenthesis](bug-names-with-parentheses.md) could change in a statement that had parameters.
 
 **Fix.** Names may differ only if the statement, with the values that it had when it was described, still gives the names that the client was told.

@@ -3,6 +3,8 @@
 **How it showed.** 01234 went into an INTEGER as 1234, 16777217 into a FLOAT as 16777216, and a time lost its tenth place. A
 pandas period became 672 in a list, as text, and as a Flight parameter, which also lost its nanoseconds.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The guards of L11 held only for types that can be guessed, and those of L34 only for a plain column.
 
 **Fix.** They hold for every type. A FLOAT still rounds a fraction.

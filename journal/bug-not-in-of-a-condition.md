@@ -2,6 +2,8 @@
 
 **How it showed.** `(id > 9 AND false) NOT IN (SELECT flag ..)` kept every row, though a flag was NULL.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion minds the NULL only while what is sought has a column. A CASE was known to lose its columns as it is simplified,
 but an AND, an OR, a BETWEEN and a list were not.
 

@@ -4,6 +4,8 @@
 `SELECT MAX(id) FROM (SELECT id FROM (SELECT id FROM v payroll ORDER BY payroll.pay LIMIT 1) payroll ORDER BY payroll.pay) z`.
 It passed the barrier of S02 too.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion writes a view out as soon as it is named. When an ORDER BY names a column that is not there, it adds that to the
 first projection below that can have it, however deep. Each ORDER BY lifts it one level, and the last, which is still wrong, is
 dropped since nothing sees its order.

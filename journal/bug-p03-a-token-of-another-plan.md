@@ -2,6 +2,8 @@
 
 **How it showed.** A query that had become a nested one was resumed on a plain plan, and ended at once as exact, with no rows. Leaving `without` out of a resume did it too.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A token had a grain and a route, but not the plan that they were for. A nested query wrote the grain 0, which leaves no slice to read.
 
 **Fix.** A grain comes with a digest of the plan's tables, driver and focus. On another plan the grain and the route are dropped, and the query is silent until

@@ -2,6 +2,8 @@
 
 **How it showed.** A query that had outlasted `--history-seconds`, on segments that were since replaced, failed for good with `snapshot_gone` when a worker was restarted.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** It took files that the history no longer listed for removed, though the sweep spares those of running queries.
 
 **Fix.** A query that is held up has the workers asked for its replaced segments (`cluster/copies/whereabouts`). It fails only if its snapshot has left the history,

@@ -2,6 +2,8 @@
 
 **How it showed.** A query's segments were repaired elsewhere and then replaced. When their last old holder was lost, it said `waiting`, though every one had a copy in reach.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A segment that had left the catalog was looked for only where it was when the query began.
 
 **Fix.** The last known holders are asked, and then all workers about whatever none of those has. Both paths, exports and backups use what is found. Keeping

@@ -2,6 +2,8 @@
 
 **How it showed.** EXPLAIN, its hints and each update's `inputs` had the table's name, and EXPLAIN those of closed views between.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Such a view has no barrier, so that it keeps its estimates, and only a barrier hid names.
 
 **Fix.** It is planned as one scan that bears the view's name, and plans call a table what its scan is called.

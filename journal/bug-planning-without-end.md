@@ -4,6 +4,8 @@
 in a subquery; 24 CTEs that each join the one before to itself under `SELECT *`; and 90,000 constants as the keys of a window or a grouping set.
 As many in an aggregate's ORDER BY took a coordinator of 1 GiB past 2.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** DataFusion's check of a plan doubles with each level of subqueries, and the limit on those counted only what was written one
 inside another. Nothing counted the columns that a `*` stands for, or those three lists. None of these steps can be interrupted.
 

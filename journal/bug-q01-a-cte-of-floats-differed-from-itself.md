@@ -2,6 +2,8 @@
 
 **How it showed.** A CTE of `SUM(double)`, joined to its own MAX, lost half of the best groups.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Each use was optimised apart, so the floats were summed twice, in two orders. The same held for a view or a subquery that was written twice.
 
 **Fix.** `plan/sql/once.rs` finds, before any rule has run, each repeated part that could differ between its uses, and puts it under a step that no rule moves anything through. `exact/steps.rs` runs it once, on disk if it is large. A block does not take a subquery's value from such a part.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `random()`, or ties under LIMIT or ROW_NUMBER, 998 of a CTE's 1,000 rows were not in itself.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** It was written out at each use, and computed at each.
 
 **Fix.** `plan/sql/once.rs` finds, before any rule has run, each repeated part that could differ between its uses, and puts it under a step that no rule moves anything through. `exact/steps.rs` runs it once, on disk if it is large. A block does not take a subquery's value from such a part.

@@ -2,6 +2,8 @@
 
 **How it showed.** '01234' was stored as '1234', '2.5555' as 2.6 and 2.5e-16 as 0, if other rows stood beside them.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** VALUES found one type for all the rows, and only that was cast to the column.
 
 **Fix.** Each cell is cast to its column inside VALUES.

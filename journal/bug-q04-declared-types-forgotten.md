@@ -3,6 +3,8 @@
 **How it showed.** A time with an offset was stored five hours off in a TIMESTAMPTZ. FLOAT(53) kept seven digits, and TIMESTAMP(0)
 its fraction. INHERITS and PARTITION BY were ignored.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** All timestamps are stored as one type, and DataFusion takes any FLOAT(n) for a single.
 
 **Fix.** FLOAT(25) to FLOAT(53) are DOUBLE. A timestamp with another precision, and any clause that is not understood, is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** Over a view with `state = 'a'`, `WHERE 'a' = state` found no rows.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's filter pushdown merged a column's comparisons as if each constant stood on the right, and ordered NaN by its sign. It also moved `random() < 0.5` below a join, where it kept or dropped all the partners of a row together.
 
 **Fix.** That rule is off. `plan/sql/filters.rs` moves conditions, merges none, and leaves those that call `random()` where they were written.

@@ -2,6 +2,8 @@
 
 **How it showed.** `k IN (1, 2) AND k NOT IN (a grouped subquery with a NULL)` counted 200 for 0.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The subquery's answer was written in as a list, which DataFusion's simplifier subtracted from the other.
 
 **Fix.** DataFusion's simplifier sees only constants. `plan/sql/simplify.rs` has the few rewrites that the planners need, and none treats lists as sets.

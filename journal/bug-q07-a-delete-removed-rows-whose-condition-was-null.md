@@ -2,6 +2,8 @@
 
 **How it showed.** `DELETE .. WHERE NOT s IN ('a', 'b') OR NOT s IN ('c', 'd')` also removed the rows where `s` was NULL.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's simplifier merged lists as sets of known values. It also takes `-x` for the complement of `x`.
 
 **Fix.** DataFusion's simplifier sees only constants. `plan/sql/simplify.rs` has the few rewrites that the planners need, and none treats lists as sets. The conditions of a DELETE or an UPDATE are now also asked in their order, so `s <> 'n/a' AND CAST(s AS INT) > 5` no longer fails there.

@@ -2,6 +2,8 @@
 
 **How it showed.** `COUNT(DISTINCT text)` by 30,000 groups failed, and took a worker with `--memory=512` to 2 GB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion begins each group with a table of tens of kilobytes, and counts its memory only between batches.
 
 **Fix.** `exact/physical/distinct.rs` keeps a set that takes only what its texts need, also under FILTER, ROLLUP and windows.

@@ -2,6 +2,8 @@
 
 **How it showed.** Four DECIMAL(38, 18) of 9e19 summed to 1.97e19 on the exact-only path.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's SUM wraps at 128 bits.
 
 **Fix.** Values that may have over 24 digits are summed in 256 bits, in groups, windows and under DISTINCT, and a total that does

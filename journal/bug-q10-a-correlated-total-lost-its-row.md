@@ -2,6 +2,8 @@
 
 **How it showed.** Under DISTINCT or another aggregate, a correlated `COUNT(*)` was NULL for 0 where nothing matched.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion restores that row only for the topmost aggregate.
 
 **Fix.** Such a subquery is refused, like the other correlated ones that are no join.

@@ -2,6 +2,8 @@
 
 **How it showed.** `RANGE 0.25 PRECEDING` over a DECIMAL(10, 1), or 36 hours over a date, had other rows than in DuckDB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion casts the offset to the key's type.
 
 **Fix.** An offset that the key cannot hold is refused, with the advice to cast the key.

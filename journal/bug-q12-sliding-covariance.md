@@ -2,6 +2,8 @@
 
 **How it showed.** After one large row, COVAR_POP, CORR and REGR_SLOPE stayed wrong for the rest of the partition.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion subtracts what leaves a frame.
 
 **Fix.** They have an accumulator of our own, which subtracts nothing, as the variances do (`dialect/covariance.rs`).

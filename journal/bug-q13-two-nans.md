@@ -2,6 +2,8 @@
 
 **How it showed.** The exact-only path gave two groups of NaN, and a list missed -0 and a computed NaN.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Keys of sorts and joins were made comparable, but not those of groupings, nor the items of lists.
 
 **Fix.** They are now, and the fields of tuples too.

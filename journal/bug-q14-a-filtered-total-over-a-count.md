@@ -2,6 +2,8 @@
 
 **How it showed.** 3 for 0, or an internal error.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's rule that answers aggregates from statistics looked past a filtered one.
 
 **Fix.** DataFusion's rules for physical plans are all off. `exact/physical/arrange.rs` gives each step its own sort and shuffle, and hides from it all that is known of its input. A finished plan that lacks the order, limit or columns that were asked for is an error.

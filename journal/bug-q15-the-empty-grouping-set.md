@@ -2,6 +2,8 @@
 
 **How it showed.** `GROUP BY GROUPING SETS (())` gave no row on a table that was not small.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion takes sets with no keys for no sets.
 
 **Fix.** It is read as `GROUP BY ()`. Several sets that are all empty are refused.

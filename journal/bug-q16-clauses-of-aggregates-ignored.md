@@ -2,6 +2,8 @@
 
 **How it showed.** CORR, COVAR and REGR ignored DISTINCT. `QUANTILE_CONT(price, 0.5 ORDER BY id)` was the median of id.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The accumulators never read DISTINCT, and DataFusion puts the order among the arguments.
 
 **Fix.** Both are refused, with what to write.

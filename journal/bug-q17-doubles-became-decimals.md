@@ -2,6 +2,8 @@
 
 **How it showed.** 1e-20 beside 0.5 was 0, and `(id, amount) IN ((2, 70.07))` found nothing.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only operands and unions were given one type by our rules. DataFusion's make a DECIMAL(30, 15) of a double.
 
 **Fix.** Tuples are unified field by field. The cells of VALUES are labelled as they are parsed, so that DataFusion's casts can be

@@ -2,6 +2,8 @@
 
 **How it showed.** `id | 4 & 2` changed its value if the query had a `//` anywhere. `2 ^ -a ^ 2` was also grouped from the right.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Such a query is parsed in the parser's dialect for DuckDB, whose precedences are not DuckDB's.
 
 **Fix.** That grammar is now used with PostgreSQL's precedences (`sql/grammar.rs`). Powers are grouped from the left.

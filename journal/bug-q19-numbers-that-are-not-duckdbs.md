@@ -3,6 +3,8 @@
 **How it showed.** `//` and MEDIAN of a DECIMAL(38, 0), a float cast to HUGEINT, shifts, CORR of a constant, LEAST of a sum,
 TRY_CAST of 39 digits, and a double too large for a FLOAT.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** One type stands for both HUGEINT and DECIMAL(38, 0). The rest were DataFusion's own answers.
 
 **Fix.** Which of the two types a value has is told by which the query has a source of, and it is refused if it has both

@@ -2,6 +2,8 @@
 
 **How it showed.** `year`, `epoch` and casts of a loaded infinite date gave numbers that were not DuckDB's.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** An infinity is stored as the greatest value of its type, and nothing knew of it.
 
 **Fix.** If the stored range of any date or timestamp in a query's tables reaches infinity, each time that the query computes with

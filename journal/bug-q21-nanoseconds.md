@@ -2,6 +2,8 @@
 
 **How it showed.** `ts < '9999-12-31'`, and date_trunc or date_diff of that day in a list of rows, failed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion goes by way of nanoseconds, which end in 2262.
 
 **Fix.** A text beside a date or a timestamp is cast to that type. Our own date_trunc serves both paths and constants, and

@@ -2,6 +2,8 @@
 
 **How it showed.** `INSERT .. VALUES (now())` failed, and a CASE there was an internal error.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The cells changed their types as they were adapted, and the step's schema did not.
 
 **Fix.** The step is built again from its adapted cells.

@@ -3,6 +3,8 @@
 **How it showed.** `COALESCE(day, '2026-01-01')` was refused, and `CEIL(0.5)` overflowed.
 IN under OR, of a subquery with no alias, named a column twice. The CASE that guards a division was the simplifier's.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion finds no type for a date and a text, and gives CEIL no digit to carry into.
 
 **Fix.** A text among the arguments of COALESCE, NULLIF, GREATEST and LEAST takes the type of a date or a time beside it. CEIL and

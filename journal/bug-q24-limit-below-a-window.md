@@ -2,6 +2,8 @@
 
 **How it showed.** Under `ORDER BY region, place LIMIT 5`, `COUNT(*) OVER ()` was 5 for 400,000, and a share of 0.6% was given as 20%.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's sort pushdown handed the limit to any step that already had the order, and so to the sort below a window.
 
 **Fix.** DataFusion's rules for physical plans are all off. `exact/physical/arrange.rs` gives each step its own sort and shuffle, and hides from it all that is known of its input. A finished plan that lacks the order, limit or columns that were asked for is an error.

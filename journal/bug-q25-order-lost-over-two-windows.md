@@ -2,6 +2,8 @@
 
 **How it showed.** `ORDER BY region, product, id LIMIT 5` gave all 3,000 rows, unsorted.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion dropped the last sort as needless, with its limit, and then weakened the merge that had made it so.
 
 **Fix.** DataFusion's rules for physical plans are all off. `exact/physical/arrange.rs` gives each step its own sort and shuffle, and hides from it all that is known of its input. A finished plan that lacks the order, limit or columns that were asked for is an error.

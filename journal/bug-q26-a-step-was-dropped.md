@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT x * 2 AS x FROM (SELECT x * 2 AS x FROM (..))` doubled once.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The rule that drops unused columns also drops a projection that is spelled like the one below.
 
 **Fix.** No plan can do without that rule. While it runs, a projection that gives a new value an old name is kept apart from the one above it, so the two are never merged.

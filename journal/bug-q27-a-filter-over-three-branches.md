@@ -2,6 +2,8 @@
 
 **How it showed.** Over three branches of unequal types, `WHERE state = 'a'` tested `o.state` in a branch that gave `r.state`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's rule for unions copied a projection into each branch, with the union's names and types.
 
 **Fix.** That rule is off. Unions that lie directly in one another are flattened by position.

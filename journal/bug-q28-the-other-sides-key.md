@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT s.id, .. FROM billed b FULL JOIN shipped s .. WHERE b.id IS NULL` gave `b.id`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion's physical projection pushdown matched columns by their bare names and places.
 
 **Fix.** DataFusion's rules for physical plans are all off. `exact/physical/arrange.rs` gives each step its own sort and shuffle, and hides from it all that is known of its input. A finished plan that lacks the order, limit or columns that were asked for is an error.

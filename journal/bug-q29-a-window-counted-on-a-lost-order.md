@@ -2,6 +2,8 @@
 
 **How it showed.** Two windows on 400,000 rows failed with "Expects PARTITION BY expression to be ordered".
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A sort was left out because of an order or a constant that a shuffle or a join then forgot.
 
 **Fix.** DataFusion's rules for physical plans are all off. `exact/physical/arrange.rs` gives each step its own sort and shuffle, and hides from it all that is known of its input. A finished plan that lacks the order, limit or columns that were asked for is an error.

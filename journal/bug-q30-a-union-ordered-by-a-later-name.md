@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT a .. UNION ALL SELECT b .. ORDER BY b` was an internal error.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** DataFusion added the missing column to just the branches that had it.
 
 **Fix.** As in DuckDB, the name stands for its position. A union whose branches end up of unequal widths is refused.

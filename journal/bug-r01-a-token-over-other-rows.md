@@ -3,6 +3,8 @@
 **How it showed.** After the catalog was made anew from a mirror, the numbers of its last entries went to later loads, and a query
 went on over them.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A resume token named its snapshot by number alone.
 
 **Fix.** It also has the nonces of that entry and of the last coordinator's start before it. If either differs, the resume fails

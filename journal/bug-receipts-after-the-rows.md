@@ -3,6 +3,8 @@
 **How it showed.** A restore that was killed just after a table's rows left it without the ids, so a job that ran again counted
 twice. And undoing the restore's own load left the ids without the rows, so the job was acknowledged and stored nothing.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The receipts of D05 were a step of their own, after the rows.
 
 **Fix.** They are entered first, and wait under the id of the restore's load, which hands them to its table in the same step as

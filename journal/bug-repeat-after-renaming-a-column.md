@@ -2,6 +2,8 @@
 
 **How it showed.** The same rows under the same load id were refused as a different load, with the advice to give them another id.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A digest is seeded by the names of the columns.
 
 **Fix.** The refusal, which loads nothing, now says that the same rows look different after a column is renamed or dropped. The digest

@@ -2,6 +2,8 @@
 
 **How it showed.** After those three statements, a reader resumed an earlier query and got the table's rows.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A table [is checked under its latest name](bug-resume-reads-dropped-view.md), and a dropped one has none.
 
 **Fix.** It may have had any name that has not had one table all along. If one of those is closed to the reader, the resume is refused.

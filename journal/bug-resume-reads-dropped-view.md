@@ -2,6 +2,8 @@
 
 **How it showed.** A reader resumed a query after DROP VIEW, or after its table had been renamed and then closed.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The old snapshot's names were checked against the latest grants, and those names had none.
 
 **Fix.** A view of something closed must be the same in the latest snapshot, and a table is checked under its latest name

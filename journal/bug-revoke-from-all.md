@@ -2,6 +2,8 @@
 
 **How it showed.** ALL is everybody in ALTER USER, but a REVOKE from ALL left the table open.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** It was taken for a user's name.
 
 **Fix.** It is refused, with advice, since it could mean PUBLIC or every grantee.

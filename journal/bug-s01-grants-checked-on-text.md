@@ -3,6 +3,8 @@
 **How it showed.** A loader wrote a closed table's name with an escape, inside a string, in a view or an INSERT, and read the
 table.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Grants were checked on the statement's text. That was then printed, wrapped in a subquery and parsed again. One
 level too deep for PostgreSQL's grammar, it was given to DuckDB's, which ends the string elsewhere.
 

@@ -3,6 +3,8 @@
 **How it showed.** A reader's failed cast quoted any row of a closed table, through a view that filters by LIKE, a join or a
 subquery.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A view was a plain subquery, so the optimisers moved the reader's conditions in front of the view's.
 
 **Fix.** A view that names something closed to its reader is planned behind a barrier (`plan/sql/barrier`). The query is

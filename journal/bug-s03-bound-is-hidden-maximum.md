@@ -2,6 +2,8 @@
 
 **How it showed.** While `SELECT MAX(pay)` ran on a view, its upper bound was the largest value in the closed table.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Bounds come from the ranges, outliers and sizes of whole segments. That is so of sums and counts too, only less
 plainly.
 

@@ -3,6 +3,8 @@
 **How it showed.** EXPLAIN, EXPLAIN ANALYZE and `rows_read` told how many rows a reader's condition left of the closed table,
 which finds a hidden value by bisection.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The reader's conditions ruled out segments, and what was left was reported.
 
 **Fix.** No condition passes a [barrier](bug-s02-error-quotes-hidden-row.md). EXPLAIN shows the view as a table, its inputs

@@ -2,6 +2,8 @@
 
 **How it showed.** A view of groups of five or more showed a group of four, and its pay, while it ran.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** One sampled row stands for many, and so passed the HAVING.
 
 **Fix.** Such a view is run exactly, as for [S03](bug-s03-bound-is-hidden-maximum.md).

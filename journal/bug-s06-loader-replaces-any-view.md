@@ -2,6 +2,8 @@
 
 **How it showed.** A loader replaced the view that an admin's view filters by, and read all of a closed table.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Views had no owner.
 
 **Fix.** A view records its author. Only they or an admin replace or drop it, and the catalog checks a replacement again as

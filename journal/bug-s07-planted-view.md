@@ -3,6 +3,8 @@
 **How it showed.** A loader made a view of a stand-in, and dropped that. The closed table that later took its name was open
 through the view.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A view's names were resolved anew at each use, and lent whatever they found.
 
 **Fix.** A loader's view records which table or view each name stood for, and lends only those (`catalog/view`). For anything

@@ -2,6 +2,8 @@
 
 **How it showed.** A view that a loader had planted before the upgrade lent whatever closed table later took the name in it. So did any loader's view after a restore.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A view that was stored with no author was taken for an admin's, and a restore made every view as an admin.
 
 **Fix.** An admin's view is now stored as such. One with no author goes on lending just what it did: before the catalog lets any name have a new meaning, it

@@ -2,6 +2,8 @@
 
 **How it showed.** With the Kelvin sign for a k, a loader described, filled and altered a closed table.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The check compared names in ASCII, and statements folded them in Unicode.
 
 **Fix.** As for [S01](bug-s01-grants-checked-on-text.md): the name that is checked is the one that is used.

@@ -2,6 +2,8 @@
 
 **How it showed.** After REVOKE ON ALL TABLES, CREATE TABLE AS filled a name that a load could not.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only names that the catalog already knew were checked.
 
 **Fix.** Whatever a statement creates, changes or drops is checked like a load's table, in `definitions::target`.

@@ -3,6 +3,8 @@
 **How it showed.** With `max_queries` at 0, a user could export, load, save and fetch from cursors, and an admin back up and
 retire workers.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only the admission of queries looked at the setting.
 
 **Fix.** Every HTTP route, every list of tables and every FETCH refuses such a user, and so does signing in. Statements,

@@ -2,6 +2,8 @@
 
 **How it showed.** The new cluster's default readers could read it, and so could a reader who had since been barred.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The restore ran REVOKE FROM PUBLIC and then GRANT, which add to whatever readers the name has.
 
 **Fix.** One change sets the readers exactly, and leaves a name that has been closed here as it is.

@@ -2,6 +2,8 @@
 
 **How it showed.** Another coordinator resumed it for half a second, or for as long as it was cut off from the catalog.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A resume read no newer catalog, and was planned with the grants last heard of.
 
 **Fix.** It reads the newest first, as a new query does.

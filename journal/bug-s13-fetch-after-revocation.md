@@ -2,6 +2,8 @@
 
 **How it showed.** An open PostgreSQL connection went on fetching after its token was revoked.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The token was checked only when a statement was run.
 
 **Fix.** It is checked before each further piece of a cursor or a portal.

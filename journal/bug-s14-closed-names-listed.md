@@ -2,6 +2,8 @@
 
 **How it showed.** SHOW GRANTS listed them, and "did you mean" suggested them.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Neither looked at the grants.
 
 **Fix.** SHOW GRANTS lists what its caller may read. Advice names only what the snapshot's viewer may read, or with no

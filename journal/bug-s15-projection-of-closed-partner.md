@@ -3,6 +3,8 @@
 **How it showed.** A reader of one table was served by its projection with a closed partner, whose name and sizes EXPLAIN
 showed.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Every plan could use every projection.
 
 **Fix.** A plan uses only the projections whose tables its caller may all read.

@@ -3,6 +3,8 @@
 **How it showed.** `INSERT ... VALUES ('payroll is late')` was forbidden, and a closed name with no ASCII letter forbade all
 but queries.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A statement that is no query was taken to use every word in its text.
 
 **Fix.** As for [S01](bug-s01-grants-checked-on-text.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A Delta log named `file:///...`, and the operator's file was loaded.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Any URL in a log or a manifest was followed.
 
 **Fix.** A table in a bucket may name only files and manifests in that bucket. For any table, a note tells of files outside its

@@ -2,6 +2,8 @@
 
 **How it showed.** Where a provider sends no `email_verified`, whoever chose an admin's address there was that admin.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only a claim that was there had to be true.
 
 **Fix.** It must be there, unless the coordinators have `--oidc-trust-email`. Even then a `false` is refused. That flag and the names of the claims are

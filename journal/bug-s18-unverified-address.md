@@ -3,6 +3,8 @@
 **How it showed.** A provider wrote `email_verified` as the text "false", and whoever typed an admin's address there was that
 admin.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only the boolean was refused.
 
 **Fix.** If the claim is there, it must be true, as a boolean or as text. For one that is left out, see

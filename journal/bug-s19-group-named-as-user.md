@@ -2,6 +2,8 @@
 
 **How it showed.** A member of a group called ada@example.com had ada's role and grants.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Users and groups shared one set of names.
 
 **Fix.** A name with an `@` is only a user's, and an `email` without one is refused. `user:` and `group:` say which is meant,

@@ -3,6 +3,8 @@
 **How it showed.** Where names are not addresses, a user called `hr` read what was granted `TO hr`. So did a token of that name. A provider's user called
 `loader` had the views and saved queries of the token's user.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A bare word matched both a user and a group.
 
 **Fix.** Each has one meaning. It is never a provider's user, since the provider's groups are not all known, nor a token's user if a token or

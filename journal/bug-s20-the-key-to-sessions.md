@@ -2,6 +2,8 @@
 
 **How it showed.** An admin's token was made from the first entry of a mirror.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Sessions were signed with the secret in the catalog's log, which workers mirror.
 
 **Fix.** They are signed with `catalog/node.key` of the credentials, which no worker is given. Replacing that folder ends every

@@ -2,6 +2,8 @@
 
 **How it showed.** With 200 groups, the PostgreSQL port closed the connection without a word.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** A password was limited to 4 KiB, and a session to nothing.
 
 **Fix.** Every way in takes a token of 12 KiB. A session that would be longer keeps only the groups that the catalog names,

@@ -2,6 +2,8 @@
 
 **How it showed.** A user at their limit sent a running query's token, and had twice as many.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Resumed queries had twice the limit, in case they came from another coordinator.
 
 **Fix.** There is one limit. If the user is at it and the query is already running here, the resumed one takes its place.

@@ -2,6 +2,8 @@
 
 **How it showed.** A reader's load, and the sign-in of someone with no role, left no row. Nor did questions to `pg_catalog`.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** They were refused, or answered, before the record began.
 
 **Fix.** They are recorded, and so are a refused import, export or file of a backup, parameters that do not fit, and the

@@ -2,6 +2,8 @@
 
 **How it showed.** The history's file and a local cluster's logs had the mode 644.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** They were made with the default mode.
 
 **Fix.** They have 600, and the history's folder 700. Those that were made open are closed when next written.

@@ -2,6 +2,8 @@
 
 **How it showed.** An error that quoted a stored value printed its control characters raw.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Only cells were made printable.
 
 **Fix.** So are errors, in the command and in the shell, and the warnings and notes of loads, syncs and restores.

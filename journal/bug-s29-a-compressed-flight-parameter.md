@@ -2,6 +2,8 @@
 
 **How it showed.** A compressed buffer claimed 2^55 bytes.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Flight's parameters were decoded by Arrow's own reader, without the guards that loads have.
 
 **Fix.** Both decode through `server/ipc.rs`, which also refuses buffers that are longer together than their message. An upload of

@@ -3,6 +3,8 @@
 **How it showed.** A dictionary of 2^50 empty structs with a sequel aborted it. A schema whose 30,000 columns share one long name took 1.3 GiB, in a load too. One NULL of a
 dictionary of very wide values took 2 GiB.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Only the lengths of buffers were checked.
 
 **Fix.** A message's parts may come to little more than twice its length, a dictionary may have no more values than its body has bits, and a parameter's type is checked

@@ -2,6 +2,8 @@
 
 **How it showed.** 8 MiB of commas took a coordinator past 1 GiB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The export asked whether the SQL changes tables before its length was checked.
 
 **Fix.** The length is checked first.

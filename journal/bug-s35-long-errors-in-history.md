@@ -2,6 +2,8 @@
 
 **How it showed.** After 200 refused queries, loading the history took a coordinator of 512 MiB past 1 GiB.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Errors were kept whole, and loaded 1,024 at a time.
 
 **Fix.** An error is cut to 2 KiB, also in a file that is already written, and a batch ends at 4 MiB.

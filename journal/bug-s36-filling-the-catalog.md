@@ -2,6 +2,8 @@
 
 **How it showed.** 130 saves filled a quota of 32 MiB, and then no load or REVOKE went in.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** What a user may keep was bounded, but not what they write to the log.
 
 **Fix.** Each coordinator allows a user 1 MiB of saves at once, and 2 KiB a second after that. A save or a deletion counts as 4

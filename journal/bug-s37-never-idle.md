@@ -2,6 +2,8 @@
 
 **How it showed.** 9,000 connections that had each sent a Parse and never a Sync outlived their token, and left everybody else ten places.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A guest was only asked to leave, once it had nothing under way.
 
 **Fix.** While about half of the places are taken, it is also evicted.

@@ -2,6 +2,8 @@
 
 **How it showed.** A reader took all the connections, and kept them once revoked, so no admin could connect.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The door had no count for each user, and never asked again.
 
 **Fix.** The last tenth of the places, or of the file descriptors, is kept for users who have fewer than ten. Every 20 s a

@@ -2,6 +2,8 @@
 
 **How it showed.** 4,000 HTTP/2 connections with no token, of 2 KB each, took a coordinator of 512 MiB past 600.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** One byte can stand for a header, and only bytes and streams were weighed.
 
 **Fix.** Headers are weighed too.

@@ -5,6 +5,8 @@ HTTP/1 headers did much the same.
 
 So did unfinished TLS handshakes, on either protocol.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The door counted connections, and not what they made it hold.
 
 **Fix.** A connection with no token is *heavy* once its bytes and streams come to 16 KiB. There may be 128 such, and the next

@@ -2,6 +2,8 @@
 
 **How it showed.** Each request for `/signed-in` wrote its caller's own text to the log.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** Every failed sign-in was logged.
 
 **Fix.** Until the provider has vouched for somebody, a failure is only counted, and shown to the browser. After that it goes

@@ -2,6 +2,8 @@
 
 **How it showed.** A link with someone else's `#token=` replaced the session without asking.
 
+**Found by.** The review that listed the bugs of `255d56e`.
+
 **Cause.** The console believed whatever its address held.
 
 **Fix.** It asks first, unless nobody is signed in or this tab has just been to the provider. Only then does it believe a

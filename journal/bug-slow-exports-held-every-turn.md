@@ -3,6 +3,8 @@
 **How it showed.** While two exports were read slowly from a coordinator with `--memory=512`, an export of `SELECT 1` waited for
 good.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The turns of H14 were shared by all, and an export keeps its turn for as long as its reader takes.
 
 **Fix.** One user may hold half of them. An export of an interval, which broke off as if the coordinator were gone, is refused

@@ -3,6 +3,8 @@
 **How it showed.** `trunc(decimal, 3)` kept its zeros as text. STRING_AGG failed with a key twice in its ORDER BY. A pattern
 that does not compile was an internal error under `~`.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Each is DataFusion's own behaviour.
 
 **Fix.** The result of `trunc` has the places that it was cut to, a repeated key is dropped, and the pattern is the user's error.

@@ -2,6 +2,8 @@
 
 **How it showed.** Both copies of a staged segment were damaged before the last step. The command exited 0, and the table could not be read. With one damaged, it was acknowledged on one sound copy.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [A holder confirmed](bug-d01-publishing-unconfirmed.md) only that it had the file.
 
 **Fix.** Before a publication each holder checks every byte, and fetches again what is damaged. If no sound copy is left, the load fails.

@@ -2,6 +2,8 @@
 
 **How it showed.** `(SELECT random()) = (SELECT random())` was true, and two uses of a view of `MAX(random())` had the same values.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** An exact query remembers the rows of a subquery, or of an aggregate that it holds twice, by its plan.
 
 **Fix.** Each subquery that calls `random()` gets a name of its own, and such an aggregate is shared only if it is a CTE's.

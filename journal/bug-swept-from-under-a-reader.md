@@ -2,6 +2,8 @@
 
 **How it showed.** H30's test failed once in the whole suite: its export broke off, since no worker had a segment.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The sweep spared a file for readers of snapshots before the version at which the file was first seen unlisted. But a
 load's files are seen before it commits. If they were replaced before the next inventory, that early version stood, and the
 readers of the load's own snapshot were not counted.

@@ -2,6 +2,8 @@
 
 **How it showed.** A backfill was loaded and its file removed. A sync of other files in that folder, named one by one, deleted its rows.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [It could not be told](bug-sync-wipes-a-backfill-nearby.md) from a file of a pattern that the shell had expanded, and was taken for one.
 
 **Fix.** It is refused, with the advice to put the pattern in quotes.

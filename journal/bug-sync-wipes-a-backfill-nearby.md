@@ -2,6 +2,8 @@
 
 **How it showed.** The rows of an intact `source/_old/2025.parquet` were deleted by a sync of `source`. So were those of a file that had been loaded and removed, under the folder of a pattern that never matched it.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [What belonged to a source](bug-l13-sync-wipes-other-rows.md) was guessed from how near its path was.
 
 **Fix.** A file is a folder's or a pattern's only if that would list it, by the rule that listing itself uses.

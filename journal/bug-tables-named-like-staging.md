@@ -2,6 +2,8 @@
 
 **How it showed.** A table named `x (loading y)` was silently missing from a backup, and one named `..` could not be restored.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Nothing kept users from such names.
 
 **Fix.** They are refused for a new table or view, and in a rename. [One that has such a name already](bug-older-tables-named-like-staging.md) is backed up.

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT store, COUNT(DISTINCT customer) .. ORDER BY 2 LIMIT 1` over 200 stores that are alike covered 1 run in 30.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The upper end of a count of groups is a statistical bound, but was treated as certain. So it cut a picked row's widened interval
 back to what it had been, and settled a test.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With a sixteenth of the events read, their quotes were shown as wholly processed, though only some of them had been sought. A sibling of I15.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** Every lookup counted as read whole. A hash lookup, a broadcast and a partitioned lookup are. An index lookup fills its directory a segment at a time, as keys lead
 there, and without a directory it reads only the rows that it seeks.
 

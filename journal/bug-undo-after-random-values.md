@@ -2,6 +2,8 @@
 
 **How it showed.** Compaction had merged a load with another, some of whose rows were then given random values (D22).
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The undo must make the UPDATE again, and it would draw other values.
 
 **Fix.** Such an UPDATE puts the rows that it changes in segments of their own. A replay deletes what its condition matches, and takes those segments. It is still

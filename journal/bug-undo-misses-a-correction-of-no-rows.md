@@ -2,6 +2,8 @@
 
 **How it showed.** A load replaced some rows, a DELETE of those rows found none, and the load was undone. They came back, unless that DELETE had happened to match some other row too. An UPDATE was missed in the same way.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A correction that matched nothing wrote no entry, so a [replay](bug-d22-undo-after-a-neighbours-correction.md) knew nothing of it.
 
 **Fix.** It is recorded while the table has a replacement that can still be undone. A correction without a condition can now be made again too.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two loads replaced the same range with rows that lay outside it. Both were undone, the older first, and the range stayed empty. A random model of the table, checked against DuckDB, found it.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The second had replaced nothing when it landed, so its undo only dropped its own rows. But undoing [the first](bug-d22-undo-after-a-neighbours-correction.md) had brought rows back, and made the second's deletion again on them.
 
 **Fix.** A replacement is undone by replay whenever an earlier load has been undone since it landed.

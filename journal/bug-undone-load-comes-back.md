@@ -2,6 +2,8 @@
 
 **How it showed.** One attempt stalled. Its retry was acknowledged and then undone. The first then went in.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** An undo frees the load id.
 
 **Fix.** A load is refused, with `load_undone`, if its id was undone after it began.

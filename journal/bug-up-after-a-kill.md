@@ -3,6 +3,8 @@
 **How it showed.** On a busy machine, `kill -9` of the coordinator and then `cluster up` left it stopped. The workers that were
 started waited for it until the command gave up.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** A node counts as running while its lock is held, and the last threads of a killed process hold it for a while.
 `cluster start` waited for that, and `cluster up` did not.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A plain `kill` of some nodes and then `cluster up` left them stopped. It returned as if the cluster served, or waited for a coordinator that never came.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** [It waited](bug-up-after-a-kill.md) only for processes that had been sent SIGKILL, or had ended.
 
 **Fix.** It also waits for a node that has SIGTERM or SIGINT pending, or whose log says `stopping`. After 30 s it fails, and says why.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once, after `stopping`, the thread `upkeep` panicked on a timer of the runtime that was shutting down.
 
+**Found by.** An engineer who was mending, attacking or checking the fixes near it. Which one was not recorded.
+
 **Cause.** The thread was told to stop, and nobody waited for it. It polls its duties once more when it wakes.
 
 **Fix.** The coordinator joins the thread before it returns.
