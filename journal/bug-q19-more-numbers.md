@@ -24,3 +24,6 @@ in the catalog, and refusing both would refuse right answers. And a plan does no
 BIGINTs beyond 2^53 and a DOUBLE kept rows that the conversion had made equal.
 
 After that attempt: that an EXCEPT of long integers and a double repeated rows. It drops them once they are doubles.
+
+**Also left.** Its author found that `0.125 UNION ALL SUM(price) UNION ALL 'x'` gives `0.1`, and that a recursive CTE which begins with an EXCEPT of two types is now refused.
+Neither has been tried. `test_branches_of_three_kinds_*` in `tests/defects/test_types.py` is expected to fail.

@@ -39,5 +39,9 @@ The mix, on those events by their own key, in two alternating runs on a crowded 
 [The coverage table](../docs/coverage.md) is of `437cddb`. Its nested cases were run again with the fixes of `d996e3c`, 100 times each, and none fell short.
 With those fixes, at `3ffe6fc`, 14 queries of TPC-H and 40 of TPC-DS had an interval at those scales, and all 121 equalled DuckDB.
 
-**Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 10,
+**Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 11,
 so an upgrade stops all nodes and starts them again. Resume tokens and console sessions from before it are refused.
+
+**Availability, since `490106c`.** A new cluster must be founded with `--new-cluster`, and coordinators need the catalog's key. One of two hosts that has lost its catalog waits for both.
+A copied or moved folder of `cluster up` must first be started whole, and `cluster restart` is refused while it would stop the answers. A PostgreSQL transaction that never commits loses the tables that it made.
+The checksums on spills and large answers were not timed.

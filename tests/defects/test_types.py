@@ -477,3 +477,16 @@ def test_a_range_may_have_an_interval_with_no_quotes(up):
 
 def test_a_remainder_that_needs_too_many_digits_is_of_doubles(up):
     check_both_paths(with_orders(up), "SELECT SUM(price) % 0.01, SUM(id) % 0.1, SUM(price) % 0.1, MAX(price) % 0.01 FROM orders GROUP BY id % 7")
+
+
+@pytest.mark.xfail
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 0.125 AS x UNION ALL SELECT SUM(price) FROM orders UNION ALL SELECT 'x'",
+        "WITH RECURSIVE r(n) AS ((SELECT 1 EXCEPT SELECT 2.5) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n::INT FROM r",
+    ],
+    ids=["beside a text", "recursive"],
+)
+def test_branches_of_three_kinds_take_duckdbs_type(up, sql):
+    with_orders(up).check(sql)
