@@ -14,4 +14,6 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it rolled the catalog back 461 times, 82 of them with etcd, while the workers joined and both coordinators
+were sent INSERTs or loads, and queries. Every start ended, none of 3,951 acknowledged rows was lost or doubled, and no answer was stale. Without the fix one start
+of 35 hung. No node was killed while the catalog caught up.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it paused the coordinator, sent an `undo`, and killed the coordinator. The command said that it may have taken effect.
+Nothing else was tried.

@@ -20,4 +20,5 @@ Another rolled back some 70 tables after their history had lapsed, with and with
 coordinator, and others after a `--replace`, a `sync`, an `undo`, a DELETE and renamings. Just those that another had changed stayed, with an error. In 150 races with an UPDATE, the 16 that were acknowledged kept their table.
 
 A third saw the table dropped when the other client's UPDATE landed during a DELETE of the transaction's that found no row, or after one that was cancelled.
-Both are mended, as above. Nobody has tried to break that mend.
+Both are mended, as above. A fourth raced another client's UPDATE with 11 kinds of the transaction's own change, some of which changed nothing, failed or were cancelled.
+All 114 tables with an acknowledged UPDATE stayed, and the other 37 were dropped. Without the mend, 29 of 55 such tables were dropped.

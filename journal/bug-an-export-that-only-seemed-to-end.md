@@ -15,3 +15,6 @@ for its last line.
 
 **Who tried to break it.** A second tester cut an export at six places behind a server of HTTP/1.0. Five were refused and kept the old file. One that was cut
 exactly after a stored text `PAR1` passed for whole.
+
+That is mended. A third cut exports after every `PAR1` in them. A stored `PAR1` or `abcdPAR1` no longer passes. A cut exactly four bytes into the text
+`PAR1PAR1PAR1` still does, since the text's length looks like a footer's, and so does one after a text that spells a length and then `PAR1`.

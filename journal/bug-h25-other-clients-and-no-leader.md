@@ -13,4 +13,5 @@ So is a query over HTTP if most members say that they have no leader. The others
 
 **Cost.** An election of over 1.2 s, which takes a split vote, now refuses the queries over HTTP that came at its start. A catalog that has a leader, and is only slow, is still given 3 s.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it paused two or all of three members. A query over PostgreSQL or HTTP, and an export, were each refused after 1.2 s.
+`SHOW TABLES` took 2.2 s, on a cluster that had views of the history; why was not established. Flight, and members with no leader that still answer, were not tried.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it revoked two grants in nine spellings each. Every other case of letters was refused or took the grant away. A name with
+an extra space or a doubled prefix is somebody else's, so its REVOKE says "done" and takes nothing. Views with a quote, a dot, an apostrophe or other letters in their names had the latest history.
