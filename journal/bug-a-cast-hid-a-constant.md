@@ -19,4 +19,4 @@ such a cast.
 After that attempt: that computed constants, and a LAG by 0 with a default under IGNORE NULLS, still passed. They are refused too.
 A third tester found that this also [refuses computed constants that are not NULL](bug-a-constant-taken-for-null.md), which had been right.
 
-That is mended. A fourth saw `NTH_VALUE(x, -(1))` no longer differ from DuckDB, but `-1 * 1`, `-abs(1)` and a `CASE` that gives -1 still do.
+That is mended. A fourth saw `NTH_VALUE(x, -(1))` no longer differ from DuckDB, but `-1 * 1`, `-abs(1)` and a `CASE` that gives -1 still did. [Those are refused now](bug-a-constant-taken-for-null.md).

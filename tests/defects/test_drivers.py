@@ -103,10 +103,11 @@ def test_a_change_that_the_browser_repeats_is_made_once(up):
             page.get_by_text("look before you run it again").wait_for()
 
 
-def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path):
+@pytest.mark.parametrize("text", ["PAR1", pytest.param("PAR1PAR1PAR1", marks=pytest.mark.xfail(raises=AssertionError))])
+def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path, text):
     """Under HTTP/1.0, which nginx speaks unless told otherwise, a reply ends when its connection does."""
     cluster = up(ONE)
-    cluster.load("t", "SELECT 'PAR1' AS s, i AS id FROM range(100000) r(i)")
+    cluster.load("t", f"SELECT '{text}' AS s, i AS id FROM range(100000) r(i)")
     whole, file = cluster.http("POST", "/v1/export", {"table": "t"}).read(), tmp_path / "t.parquet"
 
     class Proxy(http.server.BaseHTTPRequestHandler):
@@ -120,7 +121,7 @@ def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        for sent in [len(whole), 0, 4, whole.index(b"\4\0\0\0PAR1") + 8, len(whole) // 2, len(whole) - 1]:
+        for sent in [len(whole), 0, 4, whole.index(len(text).to_bytes(4, "little") + b"PAR1") + 8, len(whole) // 2, len(whole) - 1]:
             done = cluster.run("export", "t", file, check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{proxy.server_port}"})
             assert (done.returncode == 0, file.read_bytes() == whole) == (sent == len(whole), True), done.stderr
         proxy.shutdown()

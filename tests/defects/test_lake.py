@@ -412,7 +412,7 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
-@pytest.mark.parametrize("oddity", ["nested copy", "other name"])
+@pytest.mark.parametrize("oddity", ["nested copy", "00002-abcdef", pytest.param("current", marks=pytest.mark.xfail)])
 def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, oddity):
     cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
     table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
@@ -420,7 +420,7 @@ def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, o
     if oddity == "nested copy":
         write(older.parent / "old/metadata/v99.metadata.json", older.read_text())
     else:
-        newest.rename(newest.with_name("00002-abcdef.metadata.json"))
+        newest.rename(newest.with_name(f"{oddity}.metadata.json"))
     if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
         assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2]
 
@@ -1362,7 +1362,7 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_beside_a_column_that_i
     assert cluster.sql("SELECT * FROM days") == [[2, 3, 7]] * 2
 
 
-@pytest.mark.parametrize("first", ["id", "Column1"])
+@pytest.mark.parametrize("first", ["id", "Column1", pytest.param("column2", marks=pytest.mark.xfail)])
 def test_flags_mean_a_tables_own_columns_though_the_first_is_named_like_a_number(up, tmp_path, first):
     cluster = up(SMALL)
     cluster.run("load", "t", write(tmp_path / "first.csv", f"{first},a,b\n0,1,2\n"))

@@ -459,6 +459,14 @@ def test_a_computed_constant_that_is_not_null_is_not_refused_as_one(up, call):
     with_orders(up).check(f"SELECT {call} FROM orders")
 
 
+def test_a_computed_offset_or_place_is_judged_by_its_value(up):
+    cluster = with_orders(up)
+    lags = [f"LAG(NULLIF(kind, 0), {zero}, 99 IGNORE NULLS)" for zero in ["CASE WHEN true THEN 0 END", "1 * 0", "abs(0)"]]
+    for call in [*lags, "NTH_VALUE(id, -1 * 1)", "NTH_VALUE(id, -abs(1))"]:
+        check_unless_refused(cluster, f"SELECT id, {call} OVER (ORDER BY id) FROM orders")
+    cluster.check("SELECT id, NTH_VALUE(id, 2 * 1) OVER (ORDER BY id) FROM orders")
+
+
 @pytest.mark.xfail
 def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
     cluster = up(FLAGS)

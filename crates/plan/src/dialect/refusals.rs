@@ -113,11 +113,13 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             ("lag" | "lead", [value, _, default]) if is_zoned(default, value) => ZONED,
             ("lag" | "lead", [_, offset, _])
                 if call.params.null_treatment == Some(NullTreatment::IgnoreNulls)
-                    && constant(offset) == Some(0) =>
+                    && count_of(offset) == Some(0) =>
             {
                 "under IGNORE NULLS, an offset of 0 takes no default"
             }
-            ("nth_value", [_, place]) if is_negative(place) => "NTH_VALUE counts from 1",
+            ("nth_value", [_, place]) if is_negative(place) || count_of(place).is_some_and(|it| it < 0) => {
+                "NTH_VALUE counts from 1"
+            }
             _ => return None,
         },
         Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
@@ -173,12 +175,18 @@ fn may_be_null(constant: &Expr) -> bool {
             other => matches!(other, Expr::Case(_) | Expr::TryCast(_)),
         })
     };
-    let worked_out = || {
-        let simplifier = ExprSimplifier::new(SimplifyContext::default());
-        simplifier.simplify(simplifier.coerce(constant.clone(), &DFSchema::empty())?)
-    };
-    constant.exists(gives_null).unwrap_or(true)
-        && !worked_out().is_ok_and(|it| it.as_literal().is_some_and(|value| !value.is_null()))
+    constant.exists(gives_null).unwrap_or(true) && worked_out(constant).is_none_or(|value| value.is_null())
+}
+
+fn worked_out(constant: &Expr) -> Option<ScalarValue> {
+    let simplifier = ExprSimplifier::new(SimplifyContext::default());
+    let coerced = simplifier.coerce(constant.clone(), &DFSchema::empty()).ok()?;
+    simplifier.simplify(coerced).ok()?.as_literal().cloned()
+}
+
+/// An offset or a place, however it is computed.
+fn count_of(expr: &Expr) -> Option<i64> {
+    constant(expr).or_else(|| worked_out(expr)?.cast_to(&DataType::Int64).ok()?.try_into().ok())
 }
 
 fn takes_pairs(aggregate: &str) -> bool {
