@@ -48,6 +48,8 @@ fn cluster(flags: &str, rows: u64) -> Result<Harness> {
 #[test]
 fn every_kind_of_select_equals_duckdb() -> Result<()> {
     let harness = cluster("--workers 4 --copies 2", 300_000)?;
+    // DuckDB itself has crashed on the first FULL JOIN, on many threads.
+    harness.duckdb.execute("SET threads = 1")?;
     let queries = [
         "SELECT * FROM small ORDER BY k",
         "SELECT * FROM big WHERE k = 3 AND day > DATE '2026-06-01' ORDER BY id",

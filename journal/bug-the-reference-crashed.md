@@ -1,0 +1,15 @@
+# DuckDB crashed while it was a test's reference
+
+**How it showed.** Once, `every_kind_of_select_equals_duckdb` failed because DuckDB did not answer its first FULL JOIN. The kernel logged a segmentation fault inside DuckDB's library.
+
+**Found by.** A run of `make test`.
+
+**Cause.** It is DuckDB's, and was not found. The same query had passed many times, so a race between its threads is likely. Some 9,000 runs of a query like it did not crash.
+
+**Fix.** That test asks DuckDB on one thread. Its queries and comparisons are the same. This is a precaution, and has not been shown to help.
+
+**Test.** None, since the crash could not be repeated.
+
+**Cost.** None. The engine is unchanged.
+
+**Who tried to break it.** Nobody yet.
