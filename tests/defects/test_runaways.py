@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pyarrow.parquet as pq
@@ -341,6 +342,24 @@ def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
     long = [Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u", token) for token in tokens]
     long[0].outcome(3)
     assert Query(cluster, "SELECT MAX(n) FROM (SELECT RANK() OVER (ORDER BY id) AS n FROM t)").outcome(15) == "exact"
+
+
+def test_a_short_query_is_not_one_among_equals_beside_many_long_ones(start):
+    def ticks():
+        return sum(int(tick) for node in cluster.nodes.values() for tick in Path(f"/proc/{node['pid']}/stat").read_text().split()[13:15])
+
+    def ticks_until_exact():
+        before = ticks()
+        assert cluster.sql("SELECT MAX(n) FROM (SELECT RANK() OVER (ORDER BY id) AS n FROM t)") == [[1_000_000]]
+        return ticks() - before
+
+    cluster = start("--workers 1 --layout fixed")
+    cluster.load("t", ROWS.format(1_000_000))
+    cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
+    alone = sum(ticks_until_exact() for _ in range(3))
+    long = [Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u", cluster.issue(f"user{n}")) for n in range(16)]
+    assert long[0].outcome(12) == "running"
+    assert sum(ticks_until_exact() for _ in range(3)) < 25 * alone
 
 
 def test_a_window_ordered_by_a_long_text_spills(start):

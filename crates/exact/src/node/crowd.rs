@@ -102,7 +102,7 @@ impl Company {
 
 impl Condition {
     /// The others that may hold memory.
-    fn neighbours(&self) -> Vec<Arc<Self>> {
+    pub fn neighbours(&self) -> Vec<Arc<Self>> {
         let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
         all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && !it.has_left()).collect()
     }

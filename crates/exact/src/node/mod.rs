@@ -5,6 +5,7 @@ mod budget;
 mod checked;
 mod crowd;
 mod host;
+mod priority;
 mod sandbox;
 mod turns;
 

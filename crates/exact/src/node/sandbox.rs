@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::allowance::{Allowance, Spill};
 use super::crowd::{self, Company, NO_VERDICT_YET};
+use super::priority::Threads;
 use super::turns::Asker;
 use crate::Holder;
 
@@ -30,6 +31,9 @@ use crate::Holder;
 pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
 /// By then, the network's threads too have dropped what they had of an attempt whose own threads have ended.
 const FREEING: Duration = Duration::from_millis(100);
+/// Once more than so many attempts have been open for so long, they step back for the next that opens.
+const MOST_LONG_EQUALS: usize = 8;
+const LONG: Duration = Duration::from_secs(1);
 
 thread_local! {
     static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
@@ -49,6 +53,7 @@ pub(super) struct Condition {
     outgrown: Mutex<Option<Error>>,
     /// Until there is a verdict on the shortage that ended it.
     pub company: Mutex<Option<Company>>,
+    pub threads: Threads,
     /// How many threads and [`Presence`]s it has.
     present: AtomicUsize,
     has_left: AtomicBool,
@@ -75,6 +80,15 @@ impl Condition {
         self.closing.cancel();
         if let Some(runtime) = self.runtime.lock().take() {
             runtime.shutdown_background();
+        }
+    }
+
+    /// An equal share among many long attempts would make a short one long too, and leave online queries little.
+    fn pass_the_long_ones(&self) {
+        let mut long = self.neighbours();
+        long.retain(|other| other.is_open() && other.opened + LONG < self.opened);
+        if long.len() > MOST_LONG_EQUALS {
+            long.iter().for_each(|other| other.threads.step_back());
         }
     }
 
@@ -168,6 +182,7 @@ impl Sandbox {
             panic: OnceLock::new(),
             outgrown: Mutex::default(),
             company: Mutex::default(),
+            threads: Threads::default(),
             present: 0.into(),
             has_left: false.into(),
             runtime: Mutex::default(),
@@ -183,14 +198,18 @@ impl Sandbox {
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());
                 ballpark_memory::oversee_thread(shared.clone());
                 if allowance.gives_way {
-                    give_way();
+                    shared.threads.enter();
                 }
             })
-            .on_thread_stop(move || _ = leaving.present.fetch_sub(1, Relaxed))
+            .on_thread_stop(move || {
+                leaving.threads.leave();
+                leaving.present.fetch_sub(1, Relaxed);
+            })
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
         crowd::join(&condition);
+        condition.pass_the_long_ones();
         let sandbox = Self { handle, environment, spill: spill.clone(), condition: condition.clone() };
         thread::Builder::new().name("weigh".into()).spawn(move || condition.close_once_outgrown(spill))?;
         Ok(sandbox)
@@ -215,15 +234,6 @@ impl Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         self.condition.close();
-    }
-}
-
-/// Leaves this thread about a tenth of a contended core. Only Linux gives each thread its own niceness.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: it takes and returns plain integers.
-    unsafe {
-        nix::libc::nice(10);
     }
 }
 
