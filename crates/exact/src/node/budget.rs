@@ -8,6 +8,8 @@ use std::fmt;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryPool, MemoryReservation};
 
+use super::checked::NESTED_LOOP;
+
 /// Every operator may have this much, whatever the others hold.
 const GRANTED_BYTES: usize = 8 << 20;
 /// An aggregate cannot spill while it merges what it has spilled, and then holds blocks of 2 MiB for each key of text.
@@ -55,6 +57,8 @@ impl MemoryPool for Budget {
         let granted = match name {
             _ if name.contains("Aggregate") && !name.contains("Partial") => GRANTED_TO_MERGE,
             _ if name.starts_with("ExternalSorterMerge") => GRANTED_TO_SORT + self.bytes,
+            // It must not spill, and counts the whole of each buffer that a batch points into. The node's limit judges it.
+            _ if name.starts_with(NESTED_LOOP) => usize::MAX,
             _ => GRANTED_BYTES,
         };
         let always_spills = ["ExternalSorter", "Partial", "Repartition"].iter().any(|it| name.contains(it));

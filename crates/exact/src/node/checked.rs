@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ballpark_error::Error;
 use bytes::{Bytes, BytesMut};
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DataFusionError, Result, resources_err};
 use datafusion::execution::disk_manager::DiskManager;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, TryStreamExt};
@@ -17,6 +17,9 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const BLOCK_BYTES: usize = 128 << 10;
+/// How a join without an equality names its memory and its files. Its way of spilling gives wrong rows: each stream takes a
+/// row for unmatched if that stream did not match it. It tries that way even when it is one of its inputs that lacks memory.
+pub(super) const NESTED_LOOP: &str = "NestedLoopJoin";
 
 /// The next attempt writes its own files.
 pub fn damaged_spill() -> Error {
@@ -27,6 +30,9 @@ pub(super) struct CheckedFiles(pub Arc<DiskManager>);
 
 impl TempFileFactory for CheckedFiles {
     fn create_temp_file(&self, purpose: &str) -> Result<Arc<dyn SpillFile>> {
+        if purpose.starts_with(NESTED_LOOP) {
+            return resources_err!("a join without an equality cannot spill");
+        }
         Ok(Arc::new(Checked { inner: self.0.create_tmp_file(purpose)?, blocks: Arc::default() }))
     }
 }
