@@ -3,6 +3,7 @@
 //! Parts go into a staging table, which the same command finds again by its name. The catalog knows which files it has, so
 //! that is all the state there is to resume from.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -34,11 +35,11 @@ struct Courier<'a> {
 }
 
 impl Job<'_> {
-    /// It is the same whenever the same command is run.
+    /// It is the same whenever the same command is run, from whichever folder.
     pub(super) fn staging_key(&self) -> String {
         let Target { sources, reading, shard_key, time_column, .. } = self.target;
-        let mut command =
-            json!([sources, std::env::current_dir().ok(), reading, self.load_id, shard_key, time_column]);
+        let sources: Vec<_> = sources.iter().map(|source| from_anywhere(source)).collect();
+        let mut command = json!([sources, reading, self.load_id, shard_key, time_column]);
         // A pipe has the same name whatever comes through it, so only the condition tells such commands apart.
         if let Some(Replacing::Where(condition)) = &self.replacing
             && self.listing.files.iter().any(|file| file.copy_of.is_some())
@@ -66,6 +67,8 @@ impl Job<'_> {
         };
         let part_bytes =
             self.target.checkpoint_every.map_or(usual, |mebibytes| mebibytes.unsigned_abs() << 20);
+        // A repeat stores nothing, so it has nothing to resume.
+        let is_whole = self.replacing.is_none() && (sources.has_load || bytes(&self.files) <= part_bytes);
         // A file that is named twice would be taken for one that had been loaded already.
         let part_bytes =
             if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };
@@ -91,9 +94,6 @@ impl Job<'_> {
             staging: None,
             part_of: None,
         };
-        // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = self.replacing.is_none()
-            && (sources.has_load || File::in_groups(&self.files, part_bytes).len() <= 1);
         let outcome = if is_whole {
             courier.send(&load, &self.files).await
         } else {
@@ -212,6 +212,15 @@ impl Courier<'_> {
             })
         };
         client.load(load, open).await
+    }
+}
+
+fn from_anywhere(source: &str) -> String {
+    match std::path::absolute(source) {
+        Ok(path) if !source.contains("://") => {
+            path.components().collect::<PathBuf>().to_string_lossy().into()
+        }
+        _ => source.trim_end_matches('/').into(),
     }
 }
 

@@ -1,0 +1,17 @@
+# A long load that was run again could still count twice
+
+**How it showed.** After an interruption just as its rows went in, the same command added them again, with exit 0. That took one large file, or files that passed
+the limit only with the last, or the command run from another folder.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A load went whole, with no note of its id, if it made only one part, whatever its size. And the note's name had the working folder in it.
+
+**Fix.** The size alone decides. The name is made of the sources' absolute paths (`client/load/parts.rs`).
+
+**Test.** `test_any_long_load_that_is_run_again_after_its_rows_went_in_adds_nothing` in `tests/defects/test_writes.py`.
+
+**Cost.** Parts that an earlier release has staged are not resumed: the load begins again, and that table can be dropped.
+Two pipes of over 8 GiB into one table at once are now taken for one command, and one or both are refused.
+
+**Who tried to break it.** Nobody yet.
