@@ -533,3 +533,31 @@ def test_the_embedded_cluster_keeps_the_usual_history(tmp_path):
     variables["BALLPARK_HOME"] = str(tmp_path)
     subprocess.run([BINARY, "cluster", "hold"], env=variables, input="", text=True, capture_output=True, check=True)
     assert "--history-seconds" not in (tmp_path / "cluster.json").read_text()
+
+
+@pytest.mark.parametrize("rows, again_in", [([300_000], "."), ([50_000, 300_000], "."), ([150_000] * 3, "/")], ids=["one_file", "one_part", "elsewhere"])
+def test_any_long_load_that_is_run_again_after_its_rows_went_in_adds_nothing(up, rows, again_in):
+    cluster = up("--workers 2")
+    for n, many in enumerate(rows):
+        parquet(cluster, f"source/{n}.parquet", ids(0, many))
+    command = ("load", "t", cluster.folder / "source", "--checkpoint-every", 1)
+    with held(cluster, *command, at=lambda _, path: "/publish" in path or "/load?" in path and "staging" not in path) as (_, release):
+        release(reply=False)
+    cluster.run(*command, cwd=again_in)
+    assert tables(cluster) == {"t": sum(rows)}
+
+
+def test_a_load_makes_no_second_table_of_a_name_that_sql_takes_for_another(up, tmp_path):
+    cluster = up("--workers 1")
+    file = parquet(cluster, "a.parquet", ids(0, 5))
+    cluster.run("load", "public.orders", file)
+    cluster.run("load", "orders", file)
+    for name in ["Orders", "PUBLIC.orders", '"orders"']:
+        for flags in [[], ["--replace"]]:
+            assert "load into orders" in cluster.run("load", name, file, *flags, check=False).stderr
+    with pytest.raises(ballpark.Error, match="load into orders"):
+        ballpark.Client(cluster.urls, cluster.token).load("Orders", pa.table({"id": [1]}))
+    cluster.run("backup", tmp_path / "backup")
+    restored = up("--workers 1")
+    restored.run("restore", tmp_path / "backup")
+    assert tables(restored) == tables(cluster) == {"orders": 5, "public.orders": 5}

@@ -140,6 +140,9 @@ impl Coordinator {
         request.table_id = self.table_loaded(&request.table, &id, request.since).or(request.table_id);
         request.table =
             self.name_now(&request.table, request.table_id, (&id, request.id_is_random), &snapshot);
+        if !id.starts_with(crate::Backup::LOAD_ID) {
+            request.require_no_namesake(&snapshot)?;
+        }
         let history = self.catalog.referenced();
         let former = history.as_loaded(&request.table, request.part_of.as_ref().unwrap_or(&id));
         let table = request.definition(&snapshot, former)?;

@@ -73,6 +73,21 @@ impl LoadRequest {
         Ok(Definition { name, ..table })
     }
 
+    /// A load takes a name as it is written, and SQL does not. Whoever writes it alike in both means one table.
+    pub(super) fn require_no_namesake(&self, snapshot: &Snapshot) -> Result<()> {
+        let (name, folded) = (&self.table, self.table.to_lowercase());
+        let in_sql = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"');
+        let exists = |name: &str| snapshot.tables.contains_key(name) || snapshot.views.contains_key(name);
+        if exists(name) || !exists(in_sql) {
+            return Ok(());
+        }
+        let advice = format!("load into {in_sql}, or choose another name");
+        Err(Error::user(
+            "table_exists",
+            format!("there is no table \"{name}\", and SQL takes that name for {in_sql}; {advice}"),
+        ))
+    }
+
     /// The table that this load would create.
     fn defining(&self) -> Result<Definition> {
         require_table_name(&self.table)?;
