@@ -4,6 +4,7 @@
 //! a client has pipelined a message, which every driver does, so a disconnect would not cancel; and it keeps
 //! messages and prepared statements of any size and number.
 
+mod cancel;
 mod copy;
 mod cursor;
 mod pg_catalog;
@@ -42,6 +43,7 @@ use crate::gateway::Gateway;
 use crate::listen::GREETING;
 use crate::text;
 use crate::weight::weighing;
+use cancel::Cancel;
 use cursor::Cursor;
 use session::{Reply, Session};
 use wire::{Greeted, Wire};
@@ -85,6 +87,7 @@ impl Postgres {
         let mut conversation = Conversation {
             wire,
             session: Session::new(self.gateway.clone(), earshot, token, options),
+            cancel: Cancel::watch(&cancels).await,
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
@@ -101,6 +104,7 @@ struct Conversation {
     wire: Wire,
     session: Session,
     cancels: Arc<ConnectionHandle>,
+    cancel: Cancel,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// For the SQL of those.
@@ -173,6 +177,9 @@ impl Conversation {
                 message = self.wire.receive() => message,
             };
             let Some(message) = message else { return Ok(()) };
+            if ends_exchange {
+                self.cancel = Cancel::watch(&self.cancels).await;
+            }
             ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
             if !skipping && let Err(error) = self.answer(message).await {
                 let error = match self.session.abandon_batch().await {
@@ -337,12 +344,12 @@ impl Conversation {
             Some(Cursor::Fetch { name, .. }) => {
                 let portal = find(&mut self.portals, &name)?;
                 match portal.columns() {
-                    None => self.session.describe(&portal.sql).await,
+                    None => self.cancel.or(self.session.describe(&portal.sql)).await,
                     known => Ok(known),
                 }
             }
             Some(_) => Ok(None),
-            None => self.session.describe(sql).await,
+            None => self.cancel.or(self.session.describe(sql)).await,
         }
     }
 
@@ -455,10 +462,10 @@ impl Conversation {
 
     /// Runs a statement until it ends, or is cancelled, or the client goes away.
     async fn run_in_session(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
-        let cancelled = self.cancels.start_query().await;
+        // The change before a COMMIT has taken effect, so it is too late to cancel.
+        let cancel = if session::commits(sql) { Cancel::never() } else { self.cancel.clone() };
         let mut reply = tokio::select! {
-            reply = self.session.run(sql, ends_batch) => reply?,
-            _ = cancelled => return Err(Error::user("cancelled", "the query was cancelled")),
+            reply = cancel.or(self.session.run(sql, ends_batch)) => reply?,
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
         match reply.forgets.take() {
@@ -473,7 +480,7 @@ impl Conversation {
     }
 
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
-        for piece in pieces(rows) {
+        for piece in pieces(rows, self.cancel.clone()) {
             let piece = piece?;
             values::require_no_zero_bytes(&piece, formats)?;
             for row in values::rows(&piece, formats)? {
@@ -490,7 +497,7 @@ impl Conversation {
         self.wire.send(Out::CopyOutResponse(response)).await?;
         let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
         let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
-        for piece in pieces(rows) {
+        for piece in pieces(rows, self.cancel.clone()) {
             for row in values::rows(&piece?, &[code])? {
                 self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
             }
@@ -511,9 +518,11 @@ fn after(rows: &RecordBatch, count: usize) -> RecordBatch {
     }
 }
 
-fn pieces(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+/// The first is sent whatever comes, since it may tell of a change that has taken effect.
+fn pieces(rows: &RecordBatch, cancel: Cancel) -> impl Iterator<Item = Result<RecordBatch>> {
     const ROWS_AT_A_TIME: usize = 1024;
-    ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME)
+    let pieces = ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME).enumerate();
+    pieces.map(move |(at, piece)| if at == 0 { piece } else { cancel.check().and(piece) })
 }
 
 fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {
