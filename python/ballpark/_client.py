@@ -18,6 +18,7 @@ from datetime import date, datetime, timezone
 from decimal import Decimal
 from functools import cache
 from http.client import HTTPResponse
+from numbers import Number
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
@@ -137,7 +138,7 @@ class Client:
             data = _with_index(data)
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
         if is_pandas:
-            _require_whole_dates(data, rows.schema)
+            _require_one_kind_of_time(data, rows.schema)
         options = {
             "shard_key": shard_key,
             "time_column": time_column,
@@ -291,12 +292,17 @@ def _with_index(frame: Any) -> Any:
     return (frame.droplevel(copies) if copies else frame).reset_index()
 
 
-def _require_whole_dates(frame: Any, schema: pa.Schema) -> None:
-    """Arrow takes a column of objects for dates if the first is one, and cuts the time off the others."""
+def _require_one_kind_of_time(frame: Any, schema: pa.Schema) -> None:
+    """Arrow takes a column of objects for what its first is. It cuts the others to fit, and counts a number from 1970."""
     for field, (_, values) in zip(schema, frame.items()):
-        if pa.types.is_date(field.type) and values.dtype == object:
-            if any(isinstance(value, datetime) for value in values.dropna()):
-                raise ValueError(f"the column {field.name!r} has both dates and times; convert it to one")
+        if pa.types.is_temporal(field.type) and values.dtype == object:
+            for value in values.dropna():
+                if pa.types.is_date(field.type) and isinstance(value, datetime):
+                    raise ValueError(f"the column {field.name!r} has both dates and times; convert it to one")
+                if isinstance(value, Number) and not str(getattr(value, "dtype", "")).startswith("timedelta"):
+                    raise ValueError(f"the column {field.name!r} has the number {value} among its times; convert it")
+                if getattr(value, "nanosecond", 0) > 0:
+                    raise ValueError(f"the column {field.name!r} has nanoseconds, which would be lost; round it first")
 
 
 def _read_rows(reply: HTTPResponse, count: int) -> pa.Table:

@@ -8,7 +8,8 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, FieldRef, IntervalUnit, Schema, SchemaRef};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
@@ -147,11 +148,15 @@ async fn rows_of(
 
 fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Response, Refusal> {
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-    let schema = Arc::new(Schema::new(schema.fields().clone()));
+    let schema = Arc::new(Schema::new(schema.fields().iter().map(in_parquets_units).collect::<Vec<_>>()));
+    let fields = schema.clone();
+    let batches = Box::new(batches.map(move |batch| converted(&batch?, &fields)));
     let unfit =
         |error| Error::user("unsupported", format!("Parquet cannot hold these columns; cast them ({error})"));
-    // The writer takes this for a type that it knows, and fails only at its first row.
-    let is_span = |it: &&FieldRef| *it.data_type() == DataType::Interval(IntervalUnit::MonthDayNano);
+    // The writer fails at the first row of the one, and writes the other as a bare number.
+    let is_span = |it: &&FieldRef| {
+        matches!(it.data_type(), DataType::Interval(IntervalUnit::MonthDayNano) | DataType::Duration(_))
+    };
     if let Some(field) = schema.fields().iter().find(is_span) {
         let message =
             format!("Parquet cannot hold the interval {:?}; select it as a number or as text", field.name());
@@ -161,6 +166,24 @@ fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Res
     let file = encode(writer, batches, share_of(caller))
         .inspect_err(|error| tracing::warn!(%error, "an export broke off"));
     Ok(([(header::CONTENT_TYPE, "application/vnd.apache.parquet")], Body::from_stream(file)).into_response())
+}
+
+/// Parquet has no seconds. They would be written as bare numbers.
+fn in_parquets_units(field: &FieldRef) -> Field {
+    Field::clone(field).with_data_type(match field.data_type() {
+        DataType::Timestamp(TimeUnit::Second, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        DataType::Time32(TimeUnit::Second) => DataType::Time64(TimeUnit::Microsecond),
+        other => other.clone(),
+    })
+}
+
+fn converted(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = batch.columns().iter().zip(schema.fields());
+    let columns = columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
 
 /// One thread does all of it. Each of many would keep the memory that it had freed.

@@ -53,8 +53,11 @@ pub struct RecordReader {
 
 impl RecordReader {
     pub fn new(mut file: Text, reading: &Reading) -> Result<Self> {
-        let delimiter = reading.options.delimiter.unwrap_or(guess_delimiter(unread(&mut file)?));
         let (has_header, has_quotes) = (reading.options.header != Some(false), !reading.options.no_quotes);
+        let delimiter = match reading.options.delimiter {
+            Some(given) => given,
+            None => guess_delimiter(unread(&mut file)?, has_header)?,
+        };
         let mut reader = Self {
             names: Vec::new(),
             header: None,
@@ -222,10 +225,26 @@ fn row_name(row: u64) -> String {
     if row == 0 { "header".into() } else { format!("row {row}") }
 }
 
-/// The one that the first line uses most.
-fn guess_delimiter(start: &[u8]) -> u8 {
-    let header = start.split(|byte| b"\r\n".contains(byte)).find(|line| !line.is_empty()).unwrap_or_default();
-    let unquoted = || header.split(|&byte| byte == b'"').step_by(2).flatten();
-    let uses = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-    b"|;\t,".iter().copied().max_by_key(uses).unwrap_or(b',')
+/// The one that the header uses most. Values may have any of them, so without a header it is the one that all rows use alike.
+fn guess_delimiter(start: &[u8], has_header: bool) -> Result<u8> {
+    const DELIMITERS: [u8; 4] = *b"|;\t,";
+    let unquoted: Vec<u8> = start.split(|&byte| byte == b'"').step_by(2).collect::<Vec<_>>().join(&b'"');
+    let mut lines: Vec<_> = unquoted.split(|byte| b"\r\n".contains(byte)).collect();
+    // The last may be cut short.
+    lines.truncate((lines.len() - 1).max(1));
+    lines.retain(|line| !line.is_empty());
+    let uses = |line: &[u8], delimiter: u8| line.iter().filter(|&&byte| byte == delimiter).count();
+    let first = lines.first().copied().unwrap_or_default();
+    let is_used_alike =
+        |&it: &u8| uses(first, it) > 0 && lines.iter().all(|line| uses(line, it) == uses(first, it));
+    match DELIMITERS.into_iter().filter(is_used_alike).collect::<Vec<_>>()[..] {
+        [only] if !has_header => Ok(only),
+        [one, other, ..] if !has_header => {
+            let (one, other) = (char::from(one), char::from(other));
+            Err(bad_file(format!(
+                "its fields may be parted by {one:?} or by {other:?}; say which with --delimiter"
+            )))
+        }
+        _ => Ok(DELIMITERS.into_iter().max_by_key(|&it| uses(first, it)).unwrap_or(b',')),
+    }
 }

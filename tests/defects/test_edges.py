@@ -1,0 +1,79 @@
+"""What comes in, goes out or is joined at the edge of what its format or its memory allows."""
+
+import datetime
+
+import ballpark
+import duckdb
+import pandas as pd
+import psycopg
+import pytest
+from test_security import ONE, postgres
+
+
+@pytest.mark.apart
+def test_a_join_without_an_equality_is_right_beyond_its_memory(up):
+    cluster = up("--workers 2 --partitions 4 --layout fixed --worker-flag=--exact-memory=8 --coordinator-flag=--exact-memory=8")
+    cluster.load("d", "SELECT i AS id, i * 20 AS lo, i * 20 + i % 3 * 4 - 1 AS hi, repeat(md5(i::TEXT), 125) AS body FROM range(3000) r(i)")
+    cluster.load("h", "SELECT i AS id, repeat(md5(i::TEXT), 12) AS note FROM range(60000) r(i)")
+    on = "h.id BETWEEN d.lo AND d.hi"
+    for side in ["LEFT", "RIGHT", "FULL", "INNER"]:
+        cluster.check(f"SELECT COUNT(*), COUNT(h.id), COUNT(d.id), MAX(LEFT(GREATEST(body, note), 5)) FROM d {side} JOIN h ON {on}")
+    for test in ["EXISTS", "NOT EXISTS"]:
+        cluster.check(f"SELECT COUNT(*), MAX(LEFT(body, 5)) FROM d WHERE {test} (SELECT 1 FROM h WHERE {on} AND (d.id >= 0 OR note = ''))")
+
+
+def test_a_frames_column_of_times_holds_nothing_else(up):
+    cluster = up(ONE)
+    client, noon = ballpark.Client(cluster.urls, cluster.token), datetime.datetime(2026, 1, 1, 12)
+    for values in [[noon, 46023], [noon.date(), 0], [pd.Timestamp("2026-01-01 00:00:00.000000001")]]:
+        with pytest.raises(ValueError, match="'x'"):
+            client.load("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}))
+    client.load("t", pd.DataFrame({"x": pd.Series([noon, None, float("nan"), pd.Timestamp(noon)], dtype=object)}))
+    assert cluster.sql("SELECT COUNT(*), COUNT(x) FROM t") == [[4, 2]]
+
+
+def test_rows_with_no_header_are_not_cut_at_a_sign_in_their_values(up, tmp_path):
+    cluster, file = up(ONE), tmp_path / "people.tsv"
+    cluster.sql("CREATE TABLE t (name VARCHAR, job VARCHAR)")
+    file.write_text("Doe, Jane\tclerk\nSmith, John\tboss\n")
+    assert "--delimiter" in cluster.run("load", "t", file, "--header", "no", check=False).stderr
+    file.write_text('Doe, Jane, Jr\t"clerk\tand\ncook"\nMadonna\tboss\n')
+    cluster.run("load", "t", file, "--header", "no")
+    assert cluster.sql("SELECT * FROM t ORDER BY 1") == [["Doe, Jane, Jr", "clerk\tand\ncook"], ["Madonna", "boss"]]
+
+
+def test_no_time_is_exported_as_a_bare_number(up, tmp_path):
+    cluster, file = up(ONE), tmp_path / "out.parquet"
+    cluster.run("export", "SELECT from_unixtime(7) AS a, make_time(1, 2, 3) AS b", file)
+    assert duckdb.sql(f"FROM '{file}'").fetchall() == [(datetime.datetime(1970, 1, 1, 0, 0, 7), datetime.time(1, 2, 3))]
+    span = "SELECT TIMESTAMP '2026-01-02' - TIMESTAMP '2026-01-01' AS a"
+    assert "cannot hold the interval" in cluster.run("export", span, file, check=False).stderr
+
+
+def test_a_cancel_ends_rows_that_are_being_sent(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT md5(i::TEXT) AS s FROM range(2000000) r(i)")
+    with postgres(cluster, cluster.token) as db:
+        with pytest.raises(psycopg.errors.QueryCanceled), db.cursor().copy("COPY (SELECT * FROM t) TO STDOUT (FORMAT csv)") as rows:
+            rows.read()
+            db.cancel()
+            for _ in rows:
+                pass
+        db.cancel()
+        assert db.execute("SELECT COUNT(*) FROM t").fetchall() == [(2_000_000,)]
+
+
+def test_a_cancel_between_the_messages_of_a_statement_is_not_forgotten(up):
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        wire = db.pgconn
+        wire.enter_pipeline_mode()
+        wire.send_prepare(b"s", b"SELECT 1")
+        wire.send_flush_request()
+        wire.flush()
+        assert wire.get_result().status == psycopg.pq.ExecStatus.COMMAND_OK and wire.get_result() is None
+        db.cancel()
+        wire.send_query_prepared(b"s", [])
+        wire.pipeline_sync()
+        assert wire.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
+        db.close()
