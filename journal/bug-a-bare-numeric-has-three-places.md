@@ -6,12 +6,12 @@
 
 **Cause.** They write a NUMERIC with no precision, which in PostgreSQL loses nothing. Here it is DuckDB's, with three places.
 
-**Fix.** The same SQL must have DuckDB's number through every client, so the type stays. The forms in which those drivers would lose places are refused. One is
-open: rounding to two places or fewer rounds to three first, and `ROUND(x::NUMERIC, 2)` is too common to refuse.
+**Fix.** The same SQL must have DuckDB's number through every client, so the type stays. The forms in which those drivers would lose places are refused. Rounding
+to two places or fewer rounds to three first, and [is refused only as Ibis spells it](bug-ibis-and-sqlalchemy-lost-places.md).
 
-**Test.** `test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places`, `test_what_ibis_rounds_is_rounded_once` in `tests/defects/test_drivers.py`.
+**Test.** `test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places` in `tests/defects/test_drivers.py`.
 
-**Cost.** Ibis cannot round to over three places, or take `log2`, a logarithm to a base or the remainder of floats. The second test is expected to fail.
+**Cost.** Ibis cannot round to over three places, or take `log2`, a logarithm to a base or the remainder of floats.
 
 **Who tried to break it.** A second tester ran 37 expressions of Ibis before and after. The refusal also stops some that lost no place (`%` of a decimal, `log2`
 of an integer), and a stored view with `ROUND(d::NUMERIC, 4)` could not be read after an upgrade. A parameter cast to a bare NUMERIC still has three places.

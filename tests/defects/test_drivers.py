@@ -170,24 +170,64 @@ def test_what_drivers_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
     cluster.check("SELECT ROUND(d::NUMERIC, 4), n::NUMERIC % 3::NUMERIC, LOG(2::NUMERIC, n::NUMERIC) FROM (SELECT 12.34 AS d, 8 AS n)")
 
 
-@pytest.mark.xfail
 def test_a_key_that_is_a_bare_numeric_may_be_rounded(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT 12.34 AS d")
     cluster.check("SELECT ROUND(d::NUMERIC, 4), COUNT(*) FROM t GROUP BY d::NUMERIC")
+    cluster.check("SELECT d::NUMERIC % 5::NUMERIC, 1 / CAST(d AS NUMERIC), COUNT(*) FROM t GROUP BY d::NUMERIC")
+    cluster.check("SELECT CAST(ROUND(CAST(d AS DECIMAL), 1) AS DOUBLE PRECISION) FROM t GROUP BY ROUND(CAST(d AS DECIMAL), 1)")
 
 
-@pytest.mark.xfail
 def test_a_stored_text_that_is_cast_to_a_bare_numeric_is_not_cut_to_three_places(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT '0.123456789' AS s")
-    with pytest.raises(Refused, match="three places"):
-        cluster.sql("SELECT ROUND(s::NUMERIC, 5) FROM t")
-
-
-@pytest.mark.xfail(strict=True)
-def test_what_ibis_rounds_is_rounded_once(up):
-    """DuckDB gives 0.13 for this SQL too, but Ibis writes it for PostgreSQL."""
-    cluster = up(ONE)
+    for value in ["ROUND(s::NUMERIC, 5)", "ROUND(quoted::NUMERIC, 5)", "ROUND(TRY_CAST(trim(s) AS NUMERIC), 5)", "'1e-7'::NUMERIC"]:
+        with pytest.raises(Refused, match="three places"):
+            cluster.sql(f"SELECT {value} FROM t, (SELECT '0.12345' AS quoted)")
     with postgres(cluster, cluster.token) as db:
-        assert db.execute("SELECT CAST(ROUND(CAST(0.1246e0 AS DECIMAL), 2) AS DOUBLE PRECISION)").fetchall() == [(0.12,)]
+        for mark in ["%t", "%b"]:
+            with pytest.raises(psycopg.Error, match="three places"):
+                db.execute(f"SELECT ROUND({mark}::NUMERIC, 5)", ["0.123456789"])
+    cluster.check("SELECT ROUND(s::NUMERIC, 3), ROUND(s::DECIMAL(18, 9), 5), ROUND('0.12'::NUMERIC, 5) FROM t")
+
+
+def test_what_ibis_rounds_is_not_rounded_twice(up):
+    """Ibis means 0.12, and DuckDB gives 0.13 for the same SQL. So neither is an answer."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 0.1246::DOUBLE AS x, 0.1246 AS fine, 0.125 AS coarse")
+    for value, to in [("0.1246e0", "DOUBLE PRECISION"), ("AVG(x)", "DOUBLE PRECISION"), ("fine", "DECIMAL(12, 2)")]:
+        with pytest.raises(Refused, match="three places"):
+            cluster.sql(f"SELECT CAST(ROUND(CAST({value} AS DECIMAL), 2) AS {to}) FROM t")
+    cluster.check("SELECT CAST(ROUND(CAST(coarse AS DECIMAL), 2) AS DECIMAL(12, 2)), ROUND(x::NUMERIC, 2)::DOUBLE PRECISION FROM t")
+
+
+def test_what_sqlalchemy_divides_by_is_not_cut_to_three_places(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 100::DOUBLE AS amount, 0.0014::DOUBLE AS rate, 1.0825 AS fx, 1.25 AS price, 3 AS n")
+    for divisor in ["nullif(rate, 0)", "avg(rate)", "nullif(fx, 0)", "0.0004", "n / CAST(7 AS NUMERIC)"]:
+        with pytest.raises(Refused, match="three places"):
+            cluster.sql(f"SELECT amount / CAST({divisor} AS NUMERIC) FROM t GROUP BY amount, rate, fx, n")
+    cluster.check("SELECT amount / CAST(n AS NUMERIC), rate::DECIMAL(18, 3) / CAST(price AS NUMERIC), amount / rate::NUMERIC FROM t")
+
+
+def test_times_are_read_as_superset_writes_them(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT TIMESTAMP '2026-03-02 10:07:00' AS ts, 7 AS n")
+    for value, wanted in [
+        ("TO_TIMESTAMP('2026-03-01 13:04:05.000006', 'YYYY-MM-DD HH24:MI:SS.US')", datetime.datetime(2026, 3, 1, 13, 4, 5, 6)),
+        ("TO_DATE('2026-03-01', 'YYYY-MM-DD')", datetime.date(2026, 3, 1)),
+        ("DATE_TRUNC('hour', ts) + INTERVAL '5 minutes' * FLOOR(EXTRACT(MINUTE FROM ts) / 5)", datetime.datetime(2026, 3, 2, 10, 5)),
+        ("timestamp 'epoch' + n * interval '1 second'", datetime.datetime(1970, 1, 1, 0, 0, 7)),
+    ]:
+        with postgres(cluster, cluster.token) as db:
+            assert db.execute(f"SELECT {value}, COUNT(*) FROM t GROUP BY {value}").fetchall() == [(wanted, 1)]
+
+
+def test_the_catalog_lists_views_and_counts_what_it_lacks_as_zero(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 1 AS n")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM t")
+    with postgres(cluster, cluster.token) as db:
+        assert db.execute("SELECT table_name FROM information_schema.views").fetchall() == [("v",)]
+        assert db.execute("SELECT COUNT(*) FROM information_schema.table_constraints").fetchall() == [(0,)]
+        assert db.execute("SELECT (SELECT COUNT(*) FROM pg_catalog.pg_trigger) + 1").fetchall() == [(1,)]

@@ -355,17 +355,30 @@ def test_sums_of_floats_may_be_sought_under_an_or(up):
     on_both_paths(with_orders(up), "SELECT id FROM orders WHERE id < 2 OR id * 10 NOT IN (SELECT SUM(weight) AS w FROM orders GROUP BY id % 40)")
 
 
-@pytest.mark.xfail
 def test_distinct_values_of_a_correlated_expression_may_be_sought_under_an_or(up):
     cluster = with_orders(up)
     rows = "SELECT DISTINCT m.id + 1 AS x FROM orders m WHERE m.kind = o.kind"
     on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
 
 
-@pytest.mark.xfail
 def test_a_column_of_a_subquery_with_no_name_may_be_sought_under_an_or(up):
     rows = "SELECT x FROM (SELECT kind, id + 1 AS x FROM orders) WHERE kind = o.kind"
     with_orders(up).check(f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
+
+
+def test_what_is_sought_under_an_or_may_have_the_name_of_a_key(up):
+    cluster = with_orders(up)
+    outer = "SELECT id, kind + 0 AS k, kind AS own FROM orders"
+    for rows in [
+        "SELECT DISTINCT m.id + 6 FROM orders m WHERE m.kind = own",
+        "SELECT m.kind FROM orders m WHERE m.kind = own",
+        "SELECT k AS x FROM (SELECT kind + 0 AS k, id % 3 AS x FROM orders) WHERE x < own",
+        "SELECT MAX(k) AS k FROM (SELECT kind + 0 AS k FROM orders) s WHERE k = own + 1 GROUP BY k",
+        "SELECT k + 1 FROM (SELECT kind + 0 AS k FROM orders) WHERE k < own",
+        "SELECT x FROM (SELECT kind + 0 AS k, id % 3 AS x FROM orders) WHERE k = own",
+    ]:
+        for test in ["id IN", "k IN", "k NOT IN"]:
+            on_both_paths(cluster, f"SELECT id FROM ({outer}) WHERE id < 2 OR {test} ({rows})")
 
 
 def test_a_correlated_expression_may_be_sought_under_an_or(up):

@@ -1,5 +1,6 @@
 """Types, functions and the limits of a statement: other cases of the bugs that test_sql.py and others show once each."""
 
+import itertools
 import time
 
 import psycopg
@@ -409,16 +410,43 @@ def test_places_are_rounded_away_in_tuples_arrays_and_unlike_unions(up):
     )
 
 
-@pytest.mark.xfail(strict=True)
 def test_places_are_rounded_away_in_a_union_in_parentheses(up):
     with_orders(up).check("(SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders) UNION ALL SELECT SUM(price) FROM orders")
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_stored_sum_of_integers_is_still_whole(up):
     cluster = with_orders(up)
     cluster.both("CREATE TABLE totals AS SELECT SUM(id) AS total FROM orders")
     check_unless_refused(cluster, "SELECT total // 11 FROM totals")
+
+
+def test_a_stored_hugeint_stays_one_through_every_change_and_a_backup(up):
+    cluster = with_orders(up)
+    for statement in [
+        "CREATE TABLE sums AS SELECT kind, SUM(id) AS total, SUM(id::DECIMAL(9, 0)) AS dec FROM orders GROUP BY 1",
+        "CREATE TABLE t AS SELECT * FROM sums",
+        "CREATE TABLE declared (n HUGEINT)",
+        "INSERT INTO declared VALUES (100), (2.5e0)",
+        "ALTER TABLE t ADD COLUMN later HUGEINT",
+        "ALTER TABLE t RENAME COLUMN total TO n",
+        "UPDATE t SET later = n // 7",
+        "INSERT INTO t SELECT *, 5 FROM sums WHERE kind = 1",
+        "DELETE FROM t WHERE n // 100 = 299",
+    ]:
+        cluster.both(statement)
+    cluster.load("t", "SELECT 9 AS kind, 1 AS n, 2 AS dec, 3 AS later")
+    queries = [
+        "SELECT n // 11, dec // 11, later // 11, LEAST(n, 0.25), LEAST(dec, 0.25) FROM t",
+        "SELECT MEDIAN(n), MEDIAN(dec), SUM(n) // 11, MAX(later) // 11 FROM t",
+        "SELECT n // 11, COUNT(*) FROM (SELECT n FROM t UNION ALL SELECT n FROM declared) GROUP BY n",
+        "SELECT n // 11, COUNT(*) FROM t JOIN sums ON n = total GROUP BY n",
+    ]
+    check_both_paths(cluster, *queries)
+    cluster.run("backup", cluster.folder / "backup")
+    restored = up(FLAGS)
+    restored.run("restore", cluster.folder / "backup")
+    restored.duckdb = cluster.duckdb
+    check_both_paths(restored, *queries)
 
 
 def test_no_part_of_a_time_is_dropped_from_a_text(up):
@@ -467,12 +495,23 @@ def test_a_computed_offset_or_place_is_judged_by_its_value(up):
     cluster.check("SELECT id, NTH_VALUE(id, 2 * 1) OVER (ORDER BY id) FROM orders")
 
 
-@pytest.mark.xfail
 def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
     cluster = up(FLAGS)
     cluster.load("t", "SELECT '-0.0'::DOUBLE AS x")
     for value in ["x", "GREATEST(x, -5)", "LEAST(x, 5)", "NULLIF(x, 3)", "MIN(x)", "MAX(x)"]:
         cluster.check(f"SELECT 1 / {value} FROM t")
+    check_both_paths(
+        cluster,
+        "SELECT 1 / GREATEST(x, 0), 1 / LEAST(0, x), NULLIF(x, 0), 1 / LEAST(NULL, x::FLOAT), GREATEST(1, x / x), LEAST(x / x, 1) FROM t",
+        "SELECT 1 / MIN(DISTINCT x), 1 / MAX(x::FLOAT), 1 / MEDIAN(x), 1 / QUANTILE_DISC(x, 0.5) FROM t",
+        "SELECT 1 / MIN(x) OVER (), 1 / MAX(x) OVER (ORDER BY x ROWS 1 PRECEDING) FROM t",
+        "SELECT 1 / x, COUNT(*) FROM t GROUP BY ROLLUP (x)",
+        "SELECT 1 / x FROM (SELECT x FROM t UNION SELECT 2)",
+    )
+
+
+def test_constant_floats_compare_as_stored_ones_do(up):
+    up(FLAGS).check("SELECT GREATEST(0e0 / 0e0, 1), LEAST(0e0 / 0e0, 1), 0e0 / 0e0 > 1, NULLIF(-0e0, 0e0), -0e0 IN (0e0, 1)")
 
 
 def test_a_comparison_after_such_a_test_is_of_the_whole_too(up):
@@ -487,7 +526,6 @@ def test_a_remainder_that_needs_too_many_digits_is_of_doubles(up):
     check_both_paths(with_orders(up), "SELECT SUM(price) % 0.01, SUM(id) % 0.1, SUM(price) % 0.1, MAX(price) % 0.01 FROM orders GROUP BY id % 7")
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize(
     "sql",
     [
@@ -498,3 +536,23 @@ def test_a_remainder_that_needs_too_many_digits_is_of_doubles(up):
 )
 def test_branches_of_three_kinds_take_duckdbs_type(up, sql):
     with_orders(up).check(sql)
+
+
+def test_a_chain_of_unions_has_one_type_and_a_union_in_parentheses_its_own(up):
+    cluster = with_orders(up)
+    for a, b, c in [("0.125", "1", "'x'"), ("0.1", "1::FLOAT", "1::DOUBLE"), ("0.125", "SUM(price) FROM orders", "MAX(state) FROM orders")]:
+        for first, second in itertools.product(["UNION", "UNION ALL"], repeat=2):
+            cluster.check(f"SELECT {a} {first} SELECT {b} {second} SELECT {c}")
+            cluster.check(f"(SELECT {a} {first} SELECT {b}) {second} SELECT {c}")
+
+
+def test_the_turns_of_a_recursive_cte_have_the_types_of_the_first(up):
+    cluster = with_orders(up)
+    for first, step, end in [
+        ("SELECT 1 UNION ALL SELECT 2.5", "0.5", "4"),
+        ("SELECT kind + 1 FROM orders WHERE id < 3", "1", "3"),
+        ("SELECT length('a')", "0.6", "3"),
+        ("SELECT COALESCE(price, weight) FROM orders WHERE id < 3", "1.25", "3"),
+        ("SELECT date_trunc('month', MIN(day)) FROM orders", "INTERVAL 1 MONTH", "'2026-04-01'"),
+    ]:
+        cluster.check(f"WITH RECURSIVE r(n) AS ({first} UNION ALL SELECT n + {step} FROM r WHERE n < {end}) SELECT n FROM r")

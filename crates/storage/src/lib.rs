@@ -40,7 +40,8 @@ pub use position::{PartitionId, Position, partition_of, positions, positions_agr
 pub use prefetch::{Projected, prefetch};
 pub use rows::{KeyRuns, Rows};
 pub use schema::{
-    conform, convert, disguise_of, find_column, normalize, stored_schema, stored_type, undictionary, widens,
+    conform, convert, disguise_of, find_column, hugeint, is_hugeint, normalize, stored_schema, stored_type,
+    undictionary, widens, without_hugeints,
 };
 pub use segment::Segment;
 pub use sketch::DistinctSketch;

@@ -14,6 +14,27 @@ use ballpark_error::{Error, Result};
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
 pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
 
+/// In the metadata of a DECIMAL(38, 0) that SQL takes for an integer.
+const HUGEINT: &str = "ballpark.hugeint";
+
+pub fn hugeint(name: impl Into<String>) -> Field {
+    Field::new(name, DataType::Decimal128(38, 0), true)
+        .with_metadata([(HUGEINT.into(), "true".into())].into())
+}
+
+pub fn is_hugeint(field: &Field) -> bool {
+    *field.data_type() == DataType::Decimal128(38, 0) && field.metadata().contains_key(HUGEINT)
+}
+
+/// For DataFusion, which would pass the mark on to values that are computed, and compares it along with types.
+pub fn without_hugeints(table: &SchemaRef) -> SchemaRef {
+    if !table.fields().iter().any(|field| is_hugeint(field)) {
+        return table.clone();
+    }
+    let fields = table.fields().iter().map(|it| Field::new(it.name(), it.data_type().clone(), true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
 /// The schema of the table that would hold rows of `schema`.
 pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
     if schema.fields().is_empty() {
@@ -31,7 +52,7 @@ pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
             let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
             Error::user("bad_schema", message)
         })?;
-        fields.push(Field::new(name, data_type, true));
+        fields.push(if is_hugeint(field) { hugeint(name) } else { Field::new(name, data_type, true) });
     }
     Ok(Arc::new(Schema::new(fields)))
 }

@@ -154,7 +154,7 @@ impl Run {
             time_column: name_of(table.time_column),
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
             load_id: self.request.load_id.clone(),
-            schema: rows.schema(),
+            schema: if creates { table.schema.clone() } else { rows.schema() },
             ..LoadRequest::default()
         };
         let rows = Rows::Sent(stream::iter(checked_pieces(rows, usize::MAX)).boxed());

@@ -7,6 +7,7 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use ballpark_catalog::{Repeats, Stored, Summary, Table};
 use ballpark_plan::{ExactPlan, Scalar};
+use ballpark_storage::without_hugeints;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, TableReference};
@@ -232,7 +233,7 @@ impl Input {
 #[async_trait]
 impl TableProvider for Input {
     fn schema(&self) -> SchemaRef {
-        self.table.schema.clone()
+        without_hugeints(&self.table.schema)
     }
 
     fn table_type(&self) -> TableType {
@@ -255,7 +256,7 @@ impl TableProvider for Input {
         let shard_key = self.columns.iter().position(|&column| self.table.shard_key == Some(column));
         ScanExec::of(Arc::new(Scan {
             input: self.number,
-            table: self.table.schema.clone(),
+            table: TableProvider::schema(self),
             conditions: conditions.into_iter().map(|(condition, _)| condition).collect(),
             columns: self.columns.clone(),
             shard_key: shard_key.map(|at| (at, self.has_null_keys)),

@@ -1,5 +1,7 @@
 //! Writes out DuckDB's coercions before DataFusion can apply its own. Every cast seen here is the user's.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue};
@@ -8,12 +10,14 @@ use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Values, WindowFrame,
-    WindowFrameBound, binary_expr, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, TryCast, Values,
+    WindowFrame, WindowFrameBound, binary_expr, cast, lit, when,
 };
 use itertools::Itertools;
 
-use super::casts::{as_written, convert, ignore_offset, unify_set_join, unify_union};
+use super::casts::{
+    as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union,
+};
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
 use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infinity, quicken};
@@ -34,38 +38,49 @@ pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// From the leaves up, since a type may change on the way.
 fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    plan.transform_up(|node| {
-        if let LogicalPlan::Union(union) = node {
-            return unify_union(union).map(Transformed::yes);
-        }
-        let adapter = Adapter::over(&node.inputs());
-        let adapted = |expr: Expr| expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes));
-        let names = NamePreserver::new(&node);
-        let node = node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?))?.data;
-        if let LogicalPlan::Values(Values { values, .. }) = node {
-            let row = |row: Vec<Expr>| row.into_iter().map(|cell| adapted(as_written(cell)).data()).collect();
-            return adapter
-                .unify_cells(values.into_iter().map(row).collect::<Result<_>>()?)
-                .map(Transformed::yes);
-        }
-        let node = node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(adapted(expr)?.update_data(|expr| name.restore(expr)))
-        })?;
-        let mut node = node.data.recompute_schema()?;
-        refusals::check_step(&node, &adapter)?;
-        adapter.compare_lengths_in(&mut node)?;
-        if let LogicalPlan::Join(join) = &mut node {
-            join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
-        }
-        match node {
-            LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
-                unify_set_join(join)
-            }
-            other => Ok(other),
-        }
-        .map(Transformed::yes)
-    })
+    let LogicalPlan::RecursiveQuery(RecursiveQuery {
+        name, static_term, recursive_term, is_distinct, ..
+    }) = plan
+    else {
+        return adapt_step(plan.map_children(adapt_steps)?.data);
+    };
+    let first = adapt_steps(Arc::unwrap_or_clone(static_term))?.data;
+    let turns =
+        adapt_steps(reading_turns(&name, first.schema(), Arc::unwrap_or_clone(recursive_term))?)?.data;
+    let turns = adapt_step(cast_turns(first.schema(), turns)?)?.data;
+    let whole = RecursiveQuery::try_new(name, first.into(), turns.into(), is_distinct)?;
+    Ok(Transformed::yes(LogicalPlan::RecursiveQuery(whole)))
+}
+
+fn adapt_step(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Union(union) = node {
+        return unify_union(union).map(Transformed::yes);
+    }
+    let adapter = Adapter::over(&node.inputs());
+    let adapted = |expr: Expr| expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes));
+    let names = NamePreserver::new(&node);
+    let node = node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?))?.data;
+    if let LogicalPlan::Values(Values { values, .. }) = node {
+        let row = |row: Vec<Expr>| row.into_iter().map(|cell| adapted(as_written(cell)).data()).collect();
+        return adapter
+            .unify_cells(values.into_iter().map(row).collect::<Result<_>>()?)
+            .map(Transformed::yes);
+    }
+    let node = node.map_expressions(|expr| {
+        let name = names.save(&expr);
+        Ok(adapted(expr)?.update_data(|expr| name.restore(expr)))
+    })?;
+    let mut node = node.data.recompute_schema()?;
+    refusals::check_step(&node, &adapter)?;
+    adapter.compare_lengths_in(&mut node)?;
+    if let LogicalPlan::Join(join) = &mut node {
+        join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
+    }
+    match node {
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => unify_set_join(join),
+        other => Ok(other),
+    }
+    .map(Transformed::yes)
 }
 
 /// For the expressions of one step, whose columns these are.
@@ -114,6 +129,8 @@ impl Adapter {
             Expr::AggregateFunction(call) => {
                 let keys = &mut call.params.order_by;
                 *keys = keys.drain(..).unique_by(|by| by.expr.clone()).collect();
+                // It changes nothing, but would cost a zero its sign.
+                call.params.distinct &= !["min", "max"].contains(&call.func.name());
             }
             _ => {}
         }

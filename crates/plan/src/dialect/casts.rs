@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue, plan_err};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::{
-    Distinct, Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery, Union, cast, lit,
-    try_cast,
+    Distinct, Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, Union, cast, lit, try_cast,
 };
 use itertools::Itertools;
 
@@ -18,6 +20,7 @@ use super::refusals::text_of;
 use super::spelling::{has_offset, has_zone};
 use super::{Kernel, Spelling, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
+use crate::sql::Reference;
 
 impl Adapter {
     pub fn prepare_for_cast(&self, value: &mut Expr, to: &DataType) {
@@ -42,6 +45,9 @@ impl Adapter {
             _ if to.is_string() => self.write(value),
             _ if let Some(infinite) = text_of(value).and_then(|text| infinity::named(text, to)) => {
                 *value = infinite
+            }
+            DataType::Date32 | DataType::Timestamp(..) if text_of(value) == Some("epoch") => {
+                *value = lit("1970-01-01")
             }
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
@@ -191,19 +197,35 @@ pub fn unify_set_join(join: Join) -> Result<LogicalPlan> {
     Ok(if may_merge { LogicalPlan::Distinct(Distinct::All(rows)) } else { Arc::unwrap_or_clone(rows) })
 }
 
-/// DataFusion has cast the rows of each later turn to the types of the first, as if the query had.
-pub fn refuse_offsets_of_turns(query: &mut RecursiveQuery) {
-    if let LogicalPlan::Projection(turn) = Arc::make_mut(&mut query.recursive_term) {
-        for item in &mut turn.expr {
-            let value = if let Expr::Alias(alias) = item { &mut *alias.expr } else { item };
-            if let Expr::Cast(cast) = value
-                && *cast.field.data_type() == TIMESTAMP
-                && Kernel::called_by(&cast.expr).is_none()
-            {
-                respell(&mut cast.expr, Spelling::ForColumn);
-            }
+/// The later turns of a recursive CTE, reading the rows of the turn before in the types of the `first`.
+pub fn reading_turns(name: &str, first: &DFSchema, turns: LogicalPlan) -> Result<LogicalPlan> {
+    let retype = |step| match step {
+        LogicalPlan::TableScan(scan) if Reference::of(&scan).is_none() && scan.table_name.table() == name => {
+            let before = scan.source.schema();
+            let fields = before.fields().iter().zip(first.fields());
+            let fields = fields.map(|(it, first)| Field::new(it.name(), first.data_type().clone(), true));
+            let rows = CteWorkTable::new(name, Schema::new(fields.collect_vec()).into());
+            let scan = LogicalPlanBuilder::scan(scan.table_name, provider_as_source(Arc::new(rows)), None);
+            scan?.build().map(Transformed::yes)
         }
-    }
+        other => Ok(Transformed::no(other)),
+    };
+    turns.transform_up_with_subqueries(retype).data()
+}
+
+/// Casts those turns to the types of the `first`, as the query itself would write it.
+pub fn cast_turns(first: &DFSchema, turns: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = turns.schema().iter().zip(first.fields()).map(|((table, field), first)| {
+        let (mut column, to) = (Expr::from((table, field)), first.data_type());
+        if field.data_type() == to {
+            return column;
+        }
+        if *to == TIMESTAMP {
+            respell(&mut column, Spelling::ForColumn);
+        }
+        cast(column, to.clone()).alias_qualified(table.cloned(), field.name())
+    });
+    Projection::try_new(columns.collect(), turns.into()).map(LogicalPlan::Projection)
 }
 
 fn shared_types(branches: &[Arc<LogicalPlan>]) -> Result<Vec<DataType>> {

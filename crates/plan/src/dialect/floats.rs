@@ -13,18 +13,20 @@ use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Float32Type, Float64T
 use ballpark_error::Error;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, ScalarValue, internal_err};
-use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::functions_aggregate::min_max::{max, max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Case, Cast, Expr, ExprSchemable, GroupsAccumulator,
-    LogicalPlan, Signature, TryCast, Volatility, WindowFunctionDefinition, lit,
+    Accumulator, Aggregate, AggregateUDF, AggregateUDFImpl, Case, Cast, Expr, ExprSchemable,
+    GroupsAccumulator, LogicalPlan, Projection, Signature, TryCast, Volatility, WindowFunctionDefinition,
+    ident, lit, when,
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+use itertools::Itertools;
 
-use super::{Covariance, Kernel, LongSum, Quantile, Variance, WindowSum, is_comparison, quicken};
+use super::{Covariance, Kernel, LongSum, Pick, Quantile, Variance, WindowSum, is_comparison, quicken};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
@@ -41,6 +43,11 @@ pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
     }
 }
 
+/// `expr`, fit to be picked from by its order. The two zeros are neighbours in that, so either may keep its sign.
+pub fn ordered(expr: Expr, schema: &dyn ExprSchema) -> Expr {
+    if is_float(&expr, schema) { Kernel::Ordered.of(vec![expr]) } else { expr }
+}
+
 fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
     expr.get_type(schema).is_ok_and(|of| of.is_floating())
 }
@@ -51,6 +58,9 @@ pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
         ballpark_memory::carry_on()?;
         for operand in compared(&mut node) {
             *operand = comparable(std::mem::take(operand), schema);
+        }
+        if let Some(value) = picked_from(&mut node) {
+            *value = ordered(std::mem::take(value), schema);
         }
         if let Expr::AggregateFunction(call) = &mut node {
             LongSum::mend(&mut call.func, &mut call.params.args, schema);
@@ -66,6 +76,12 @@ pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
                     && matches!(value.get_type(schema), Ok(DataType::Decimal128(16.., 1..))) =>
             {
                 node = Kernel::Double.of(vec![std::mem::take(value)]);
+            }
+            Expr::ScalarFunction(call)
+                if let Some(ours) = Pick::instead_of(call.name())
+                    && call.args.iter().all(|it| is_float(it, schema)) =>
+            {
+                call.func = Arc::new(ours.into());
             }
             Expr::AggregateFunction(call) if call.params.args.iter().all(|it| is_float(it, schema)) => {
                 let steady = steady(call.func.name()).filter(|_| !call.params.distinct);
@@ -92,7 +108,6 @@ fn steady(name: &str) -> Option<AggregateUDF> {
 
 /// The operands that an expression compares, sorts or tells apart.
 fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
-    let compares = |name: &str| Extreme::named(name).is_some() || Quantile::named(name).is_some();
     match expr {
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
@@ -100,16 +115,14 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
             when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect()
         }
-        Expr::ScalarFunction(call) if ["greatest", "least", "nullif", "struct"].contains(&call.name()) => {
-            call.args.iter_mut().collect()
-        }
-        Expr::AggregateFunction(AggregateFunction { func, params }) => {
-            let value = params.args.first_mut().filter(|_| params.distinct || compares(func.name()));
+        Expr::ScalarFunction(call) if call.name() == "struct" => call.args.iter_mut().collect(),
+        Expr::AggregateFunction(AggregateFunction { params, .. }) => {
+            let value = params.args.first_mut().filter(|_| params.distinct);
             params.order_by.iter_mut().map(|by| &mut by.expr).chain(value).collect()
         }
         Expr::WindowFunction(call) => {
-            let WindowFunction { fun, params } = &mut **call;
-            let value = params.args.first_mut().filter(|_| params.distinct || compares(fun.name()));
+            let WindowFunction { params, .. } = &mut **call;
+            let value = params.args.first_mut().filter(|_| params.distinct);
             params
                 .order_by
                 .iter_mut()
@@ -120,6 +133,42 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
         }
         _ => Vec::new(),
     }
+}
+
+/// The value of an aggregate that picks by order.
+fn picked_from(expr: &mut Expr) -> Option<&mut Expr> {
+    let (name, args) = match expr {
+        Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args),
+        Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args),
+        _ => return None,
+    };
+    args.first_mut().filter(|_| Extreme::named(name).is_some() || Quantile::named(name).is_some())
+}
+
+/// A grouping has one zero. This gives it the negative sign if all its rows had that.
+pub fn keep_signs_of_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let whole = plan.transform_up_with_subqueries(|step| {
+        let LogicalPlan::Aggregate(it) = &step else { return Ok(Transformed::no(step)) };
+        let (mut calls, mut columns) = (it.aggr_expr.clone(), it.schema.iter().map(Expr::from).collect_vec());
+        for (at, key) in grouping_set_to_exprlist(&it.group_expr)?.into_iter().enumerate() {
+            let (table, field) = it.schema.qualified_field(at);
+            // DataFusion's name for the operand of an aggregate with DISTINCT, whose sign cannot show.
+            if field.data_type().is_floating() && !key.is_volatile() && field.name() != "alias1" {
+                let (name, zero) = (format!("#zero {at}"), ScalarValue::new_zero(field.data_type())?);
+                calls.push(max(key.clone().unalias()).alias(&name));
+                let signed =
+                    when(columns[at].clone().eq(lit(zero)), ident(name)).otherwise(columns[at].clone())?;
+                columns[at] = signed.alias_qualified(table.cloned(), field.name());
+            }
+        }
+        if calls.len() == it.aggr_expr.len() {
+            return Ok(Transformed::no(step));
+        }
+        let groups =
+            LogicalPlan::Aggregate(Aggregate::try_new(it.input.clone(), it.group_expr.clone(), calls)?);
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, groups.into())?)))
+    });
+    whole.data()
 }
 
 /// [`mend_floats`] and [`quicken`] all through a plan, and every key of a sort, a join or a grouping made comparable.
@@ -165,22 +214,22 @@ pub(super) fn singles(doubles: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
     Ok(Arc::new(singles))
 }
 
-/// The same floats, with neither a negative zero nor a negative NaN.
-pub(super) fn canonical(floats: &ArrayRef) -> ArrayRef {
+/// The same floats, with no negative NaN. A negative zero becomes `zero`.
+pub(super) fn canonical(floats: &ArrayRef, zero: f32) -> ArrayRef {
     match floats.data_type() {
         DataType::Float32 => {
-            let one = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };
+            let one = |value: f32| if value.is_nan() { f32::NAN } else { value + zero };
             Arc::new(floats.as_primitive::<Float32Type>().unary::<_, Float32Type>(one))
         }
         DataType::Float64 => {
-            let one = |value: f64| if value.is_nan() { f64::NAN } else { value + 0.0 };
+            let one = |value: f64| if value.is_nan() { f64::NAN } else { value + f64::from(zero) };
             Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(one))
         }
         _ => floats.clone(),
     }
 }
 
-/// MIN or MAX of [`comparable`] floats.
+/// MIN or MAX of [`ordered`] floats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Extreme {
     Min,

@@ -46,6 +46,8 @@ pub enum Kernel {
     Date,
     /// A float with one zero and one NaN. Only `floats` puts it in.
     Comparable,
+    /// One with one NaN, and the sign of its zero.
+    Ordered,
     /// A long decimal as the nearest double.
     Double,
     /// Its argument, unless that is a longer text than a query may make.
@@ -73,7 +75,7 @@ pub enum Kernel {
 }
 
 impl Kernel {
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 30] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -88,6 +90,7 @@ impl Kernel {
         Self::Truncate,
         Self::Date,
         Self::Comparable,
+        Self::Ordered,
         Self::Double,
         Self::Short,
         Self::Stretch,
@@ -208,6 +211,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Truncate => "truncate_time",
             Self::Date => "date_of",
             Self::Comparable => "comparable",
+            Self::Ordered => "ordered",
             Self::Short => "short",
             Self::Stretch => "stretch",
             Self::Length => "length_of_interval",
@@ -247,6 +251,7 @@ impl ScalarUDFImpl for Kernel {
                 | Self::Labelled
                 | Self::Round
                 | Self::Comparable
+                | Self::Ordered
                 | Self::Short
                 | Self::Stretch,
                 of,
@@ -293,7 +298,8 @@ impl ScalarUDFImpl for Kernel {
                 return Ok(calendar::read(&arrays()?[0], call.return_type())?.into());
             }
             Self::Round => return Ok(round(&arrays()?)?.into()),
-            Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
+            Self::Comparable => return Ok(floats::canonical(&arrays()?[0], 0.0).into()),
+            Self::Ordered => return Ok(floats::canonical(&arrays()?[0], -0.0).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),
             Self::Truncate => {
                 let ColumnarValue::Scalar(name) = &call.args[0] else {

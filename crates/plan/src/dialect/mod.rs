@@ -27,6 +27,7 @@ mod kernels;
 mod long_match;
 mod numbers;
 mod patterns;
+mod picks;
 mod quantile;
 mod refusals;
 mod sliding;
@@ -57,11 +58,12 @@ pub use adapt::adapt;
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;
 use covariance::Covariance;
-pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
+pub use floats::{Extreme, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
-pub use numbers::follow_numbers;
+pub use numbers::{follow_numbers, hugeints};
+use picks::Pick;
 pub use quantile::Quantile;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval};
@@ -75,10 +77,11 @@ use variance::Variance;
 pub const CELL: &str = "cell";
 /// That of a value which is sought among rows or in an array, where this has been spelled out as comparisons.
 pub const SOUGHT: &str = "sought";
-/// That of a value which is cast to a DECIMAL with no precision, and is meant to keep its places.
+/// That of a computation whose operands are cast to a DECIMAL with no precision, and are meant to keep their places.
 pub const ALL_PLACES: &str = "all places";
 /// How many such a DECIMAL has.
 pub const BARE_PLACES: usize = 3;
+const BARE_DECIMAL: DataType = DataType::Decimal128(18, BARE_PLACES as i8);
 
 pub fn lost_places() -> ballpark_error::Error {
     let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
@@ -109,6 +112,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Kernel::ALL.map(ScalarUDF::from),
         Spelling::ALL.map(ScalarUDF::from),
         Json::ALL.map(ScalarUDF::from),
+        Pick::ALL.map(ScalarUDF::from),
         Lengthening::all(),
         stepwise::Stepwise::all()
     )
@@ -131,9 +135,7 @@ impl TypePlanner for Dialect {
         use ast::DataType as Sql;
         let data_type = match sql_type {
             Sql::Timestamp(..) | Sql::Datetime(_) => TIMESTAMP,
-            Sql::Decimal(ExactNumberInfo::None) | Sql::Numeric(ExactNumberInfo::None) => {
-                DataType::Decimal128(18, 3)
-            }
+            Sql::Decimal(ExactNumberInfo::None) | Sql::Numeric(ExactNumberInfo::None) => BARE_DECIMAL,
             Sql::Float(ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
             Sql::Float(ExactNumberInfo::Precision(0 | 54..) | ExactNumberInfo::PrecisionAndScale(..)) => {
                 return plan_err!("a FLOAT has from 1 to 53 bits; write FLOAT or DOUBLE");
@@ -172,6 +174,10 @@ impl ExprPlanner for Dialect {
             }
             (Multiply, [times, DataType::Interval(_)]) if times.is_integer() => {
                 PlannerResult::Planned(Kernel::Stretch.of(vec![right, left]))
+            }
+            // As Superset makes periods of several minutes.
+            (Multiply, [DataType::Interval(_), _]) if matches!(&right, Expr::ScalarFunction(it) if it.name() == "floor") => {
+                PlannerResult::Planned(Kernel::Stretch.of(vec![left, cast(right, DataType::Int64)]))
             }
             (_, [DataType::Date32, DataType::Interval(_)]) => {
                 PlannerResult::Original(RawBinaryExpr { op, left: cast(left, TIMESTAMP), right })

@@ -9,19 +9,20 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
+use ballpark_storage::is_hugeint;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Distinct, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, cast,
+    Cast, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, cast, lit,
 };
 use itertools::Itertools;
 
 use super::adapt::constant;
-use super::casts::{as_written, convert, refuse_offsets_of_turns};
+use super::casts::{as_written, convert};
 use super::refusals::text_of;
-use super::{ALL_PLACES, BARE_PLACES, Kernel, SOUGHT, digits, lost_places, type_of};
+use super::{ALL_PLACES, BARE_DECIMAL, BARE_PLACES, Kernel, SOUGHT, digits, lost_places, type_of};
 use crate::EXACT_SUM;
 use crate::sql::Reference;
 
@@ -43,6 +44,9 @@ const KEEP_THEIR_TYPE: [&str; 15] = [
     "quantile_disc",
     "sum",
 ];
+
+/// The label of a value whose cast must cost it no places.
+const KEPT_WHOLE: &str = "kept whole";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Number {
@@ -141,6 +145,11 @@ pub fn follow_numbers(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan)
 }
 
+/// Whether DuckDB would give each column as a HUGEINT.
+pub fn hugeints(mut plan: LogicalPlan) -> Result<Vec<bool>> {
+    Ok(Follower::default().step(&mut plan)?.into_iter().map(|of| of == HUGEINT).collect())
+}
+
 #[derive(Default)]
 struct Follower {
     /// The columns that the step in hand is given, after those of the steps whose subquery it is in.
@@ -154,23 +163,21 @@ impl Follower {
     fn step(&mut self, step: &mut LogicalPlan) -> Result<Vec<Number>> {
         ballpark_memory::carry_on()?;
         match step {
-            LogicalPlan::Union(union) => self.union(union, false),
-            LogicalPlan::Distinct(Distinct::All(rows)) => match Arc::make_mut(rows) {
-                LogicalPlan::Union(union) => self.union(union, true),
-                other => self.step(other),
-            },
+            LogicalPlan::Union(union) => self.union(union),
             LogicalPlan::RecursiveQuery(it) => {
-                refuse_offsets_of_turns(it);
                 let first = self.step(Arc::make_mut(&mut it.static_term))?;
                 self.turns.push((it.name.clone(), first.clone()));
                 self.step(Arc::make_mut(&mut it.recursive_term))?;
                 self.turns.pop();
                 Ok(first)
             }
+            LogicalPlan::TableScan(scan) if let Some(Reference { table, .. }) = Reference::of(scan) => {
+                let stored =
+                    |it: &FieldRef| if is_hugeint(it) { HUGEINT } else { Number::of(it.data_type()) };
+                Ok(table.schema.fields().iter().map(stored).collect())
+            }
             LogicalPlan::TableScan(scan)
-                if Reference::of(scan).is_none()
-                    && let Some((_, turn)) =
-                        self.turns.iter().rfind(|it| it.0 == scan.table_name.table()) =>
+                if let Some((_, turn)) = self.turns.iter().rfind(|it| it.0 == scan.table_name.table()) =>
             {
                 Ok(turn.clone())
             }
@@ -236,13 +243,17 @@ impl Follower {
         })
     }
 
-    fn union(&mut self, union: &mut Union, is_distinct: bool) -> Result<Vec<Number>> {
-        let mut branches = branches(union, is_distinct);
-        let types: Vec<_> = branches.iter_mut().map(|it| self.step(Arc::make_mut(it))).try_collect()?;
+    fn union(&mut self, Union { inputs: branches, .. }: &mut Union) -> Result<Vec<Number>> {
+        let branch = |rows: &mut Arc<LogicalPlan>| -> Result<Vec<Number>> {
+            let types = self.step(Arc::make_mut(rows))?.into_iter().zip(rows.schema().fields());
+            // Here what is in quotes is a text, and makes texts of its neighbours.
+            Ok(types.map(|(of, it)| if it.data_type().is_string() { Number::None } else { of }).collect())
+        };
+        let types: Vec<_> = branches.iter_mut().map(branch).try_collect()?;
         let beside =
             |all: Vec<Number>, one: Vec<Number>| all.iter().zip(one).map(|(a, b)| a.beside(b)).collect();
         let common = types.iter().cloned().reduce(beside).unwrap_or_default();
-        branches.into_iter().zip(&types).try_for_each(|(rows, types)| round_rows(rows, types, &common))?;
+        branches.iter_mut().zip(&types).try_for_each(|(rows, types)| round_rows(rows, types, &common))?;
         Ok(common)
     }
 
@@ -262,6 +273,9 @@ impl Follower {
 
     fn value(&mut self, expr: &mut Expr) -> Result<Number> {
         ballpark_memory::carry_on()?;
+        if label_of(expr) == Some(ALL_PLACES) {
+            label_operands(expr)?;
+        }
         let mut of = Vec::new();
         let operand = |mut operand| {
             of.push(self.value(&mut operand)?);
@@ -269,9 +283,7 @@ impl Follower {
         };
         *expr = std::mem::take(expr).map_children(operand).data()?;
         let first = of.first().copied().unwrap_or(Number::None);
-        let has_more_places =
-            first == Float || matches!(first, Decimal(_, places) if places > BARE_PLACES as i32);
-        if has_more_places && label_of(expr) == Some(ALL_PLACES) {
+        if label_of(expr) == Some(KEPT_WHOLE) && self.may_lose_places(expr, first) {
             return Err(lost_places().into());
         }
         Ok(match expr {
@@ -384,6 +396,16 @@ impl Follower {
         })
     }
 
+    /// If it is cast to a DECIMAL with no precision. What is in quotes has been judged by its digits.
+    fn may_lose_places(&self, value: &Expr, of: Number) -> bool {
+        match of {
+            Decimal(_, places) => places > BARE_PLACES as i32,
+            Untyped if unlabelled(value).as_literal().is_some() => false,
+            Untyped | Number::None => self.our_type(value).is_string(),
+            other => other == Float,
+        }
+    }
+
     fn subquery(&mut self, rows: &mut Subquery) -> Result<Number> {
         Ok(self.step(Arc::make_mut(&mut rows.subquery))?.first().copied().unwrap_or(Number::None))
     }
@@ -415,6 +437,31 @@ fn label_of(value: &Expr) -> Option<&str> {
     text_of(label)
 }
 
+/// Of a computation that is labelled [`ALL_PLACES`]. An operand that is a key of a grouping is no longer a cast, and has just
+/// the places that it was grouped by.
+fn label_operands(labelled: &mut Expr) -> Result<()> {
+    let label = |mut operand| {
+        if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = &mut operand
+            && *field.data_type() == BARE_DECIMAL
+            // That is the type as it was written.
+            && label_of(value).is_none_or(|it| !it.contains('('))
+        {
+            **value = Kernel::Labelled.of(vec![std::mem::take(value), lit(KEPT_WHOLE)]);
+        }
+        Ok(Transformed::yes(operand))
+    };
+    *labelled = std::mem::take(labelled).map_children(|it| it.map_children(label))?.data;
+    Ok(())
+}
+
+fn unlabelled(value: &Expr) -> &Expr {
+    if let Some((Kernel::Labelled, [inner, _])) = Kernel::called_by(value) {
+        unlabelled(inner)
+    } else {
+        value
+    }
+}
+
 fn is_bitwise(op: Operator) -> bool {
     use Operator::{BitwiseAnd, BitwiseOr, BitwiseShiftLeft, BitwiseShiftRight, BitwiseXor};
     matches!(op, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight)
@@ -422,30 +469,6 @@ fn is_bitwise(op: Operator) -> bool {
 
 fn find(column: &Column, schema: &DFSchema, types: &[Number]) -> Option<Number> {
     types.get(schema.maybe_index_of_column(column)?).copied()
-}
-
-/// DuckDB finds the type of a chain of like unions from all of its branches at once.
-fn branches(union: &mut Union, is_distinct: bool) -> Vec<&mut Arc<LogicalPlan>> {
-    let mut found = Vec::new();
-    for (at, branch) in union.inputs.iter_mut().enumerate() {
-        let rows = match &**branch {
-            LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => rows,
-            _ => &*branch,
-        };
-        let is_alike = is_distinct == matches!(**branch, LogicalPlan::Distinct(_));
-        if at > 0 || !is_alike || !matches!(**rows, LogicalPlan::Union(_)) {
-            found.push(branch);
-            continue;
-        }
-        let rows = match Arc::make_mut(branch) {
-            LogicalPlan::Distinct(Distinct::All(rows)) => Arc::make_mut(rows),
-            other => other,
-        };
-        if let LogicalPlan::Union(inner) = rows {
-            found.extend(branches(inner, is_distinct));
-        }
-    }
-    found
 }
 
 /// Of values one of which is chosen, in the order in which DuckDB looks at them.

@@ -14,7 +14,7 @@ use super::scope::Scope;
 use super::source::is_worth_seeking;
 use super::summary::Summary;
 use super::{Planned, obstacle};
-use crate::dialect::comparable;
+use crate::dialect::ordered;
 use crate::{
     Distribution, Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source,
     Step, Term,
@@ -113,10 +113,10 @@ impl Lowering<'_> {
                     Measure::Sum(self.polynomial(terms, layout)?)
                 }
                 measures::Measure::Min(value) => {
-                    Measure::Min(self.scope.bind(&comparable(value.clone(), self.scope), layout)?)
+                    Measure::Min(self.scope.bind(&ordered(value.clone(), self.scope), layout)?)
                 }
                 measures::Measure::Max(value) => {
-                    Measure::Max(self.scope.bind(&comparable(value.clone(), self.scope), layout)?)
+                    Measure::Max(self.scope.bind(&ordered(value.clone(), self.scope), layout)?)
                 }
             });
         }

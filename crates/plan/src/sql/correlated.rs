@@ -10,7 +10,9 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Column, Result, not_impl_err};
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{
+    conjunction, find_out_reference_exprs, split_conjunction, split_conjunction_owned,
+};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
 };
@@ -18,6 +20,8 @@ use itertools::Itertools;
 
 /// What the names of [`name_keys`] begin with.
 const KEY: &str = "#key ";
+/// The table of a subquery's column, where its keys must be named since they might be taken for what is sought in it.
+pub const AMONG: &str = "#among";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Use {
@@ -174,19 +178,43 @@ fn keys_named(subquery: &LogicalPlan) -> Result<usize> {
 }
 
 fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
-    let (mut keys, mut is_grouped) = (Vec::new(), false);
+    let (mut keys, mut is_grouped, mut is_among) = (Vec::new(), false, false);
+    // The names that a key would meet on its way up, and those of the outer row that have no table.
+    let mut others = Vec::new();
+    let mut meets_its_name = false;
     subquery.apply(|step| {
-        if let LogicalPlan::Filter(filter) = step {
-            keys.extend(keys_of(&filter.predicate).into_iter().map(|key| (key, is_grouped)));
+        match step {
+            LogicalPlan::Filter(filter) => {
+                let own = keys_of(&filter.predicate);
+                others.extend(find_out_reference_exprs(&filter.predicate).into_iter().filter_map(
+                    |it| match it {
+                        Expr::OuterReferenceColumn(_, Column { relation: None, name, .. }) => Some(name),
+                        _ => None,
+                    },
+                ));
+                meets_its_name |= own.iter().flat_map(Expr::column_refs).any(|key| {
+                    !key.name.starts_with(KEY)
+                        && (is_among || others.contains(&key.name) || others.contains(&key.flat_name()))
+                });
+                keys.extend(own.into_iter().map(|key| (key, is_grouped)));
+            }
+            LogicalPlan::Projection(it) => {
+                let computed = it.schema.iter().zip(&it.expr).filter(|(_, expr)| expr.try_as_col().is_none());
+                for ((table, field), _) in computed {
+                    is_among |= table.is_some_and(|it| it.table() == AMONG);
+                    others.push(field.name().clone());
+                }
+            }
+            _ => is_grouped |= matches!(step, LogicalPlan::Aggregate(_)),
         }
-        is_grouped |= matches!(step, LogicalPlan::Aggregate(_));
         Ok(TreeNodeRecursion::Continue)
     })?;
     let columns = keys.iter().flat_map(|(key, _)| key.column_refs()).cloned().collect_vec();
     let selected = subquery.schema().columns();
     let has_namesake =
         |key: &Column| columns.iter().chain(&selected).any(|other| other.name == key.name && other != key);
-    Ok(columns.iter().any(has_namesake)
+    Ok(meets_its_name
+        || columns.iter().any(has_namesake)
         || keys.iter().any(|(key, is_grouped)| *is_grouped && key.try_as_col().is_none()))
 }
 

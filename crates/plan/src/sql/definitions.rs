@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::library::column_types;
-use super::shorthand::text_of;
+use super::shorthand::{is_hugeint, text_of};
 use super::views::{names_in, require_writable};
 use crate::Statement;
 
@@ -62,7 +62,7 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
         if fields.iter().any(|field| *field.name() == name) {
             return Err(Error::user("bad_sql", format!("the column {name} is declared twice")));
         }
-        fields.push(Field::new(name, data_type, true));
+        fields.push(declared(column, data_type));
     }
     if fields.is_empty() {
         return Err(Error::user("bad_sql", "a table needs at least one column"));
@@ -71,6 +71,14 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
 
     let (name, (shard_key, time_column)) = (target(&create.name, snapshot)?, layout(create, &schema)?);
     Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
+}
+
+/// A column, given the type in which it is stored.
+pub fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
+    match normalize(&column.name) {
+        name if is_hugeint(&column.data_type) => ballpark_storage::hugeint(name),
+        name => Field::new(name, stored, true),
+    }
 }
 
 /// The shard key and the time column.

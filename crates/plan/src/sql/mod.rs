@@ -28,6 +28,7 @@ mod shorthand;
 mod simplify;
 mod stars;
 mod times;
+mod unions;
 mod unknowns;
 mod unsupported;
 mod using;

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
-use super::{clauses, errors, grouping, shorthand, times, unsupported, using};
+use super::{clauses, errors, grouping, shorthand, times, unions, unsupported, using};
 use crate::dialect::{CELL, within_limit};
 
 const MOST_DOUBLINGS: usize = 10;
@@ -177,6 +177,9 @@ impl VisitorMut for Prepare {
         self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
         clauses::negate_base(expr);
+        if !self.is_stored {
+            unsupported::label_bare_decimals(expr);
+        }
         shorthand::label_cast(expr, self.labels_constants);
         flow(unsupported::in_expr(expr))?;
         flow(shorthand::spell_out(expr))?;
@@ -264,6 +267,7 @@ impl VisitorMut for Prepare {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.nested_queries -= 1;
+        unions::mark(query);
         let mut bodies = vec![(&*query.body, query.order_by.as_ref())];
         while let Some((body, order)) = bodies.pop() {
             match body {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::Result;
+use ballpark_storage::without_hugeints;
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{not_impl_err, plan_err};
@@ -20,7 +21,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, unknowns};
+use super::{ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, unions, unknowns};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -39,7 +40,7 @@ impl Reference {
 
 impl TableSource for Reference {
     fn schema(&self) -> SchemaRef {
-        self.table.schema.clone()
+        without_hugeints(&self.table.schema)
     }
 
     fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Planned<Vec<TableProviderFilterPushDown>> {
@@ -94,7 +95,8 @@ impl<'a> Typed<'a> {
         let logical = self.optimized(&LIBRARY.all_rules, 3)?;
         order::require_kept(&self.logical, &logical)?;
         let segments = online::prune(&logical, self.inputs.len())?;
-        let logical = duplicates::drop_in_subqueries(logical)
+        let logical = dialect::keep_signs_of_keys(logical)
+            .and_then(duplicates::drop_in_subqueries)
             .and_then(dialect::mend_floats_in)
             .and_then(ahead::sort_keys)
             .map_err(|error| errors::of_planner(error, self.sql))?;
@@ -149,7 +151,12 @@ impl<'a> Typed<'a> {
     }
 }
 
-fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
+/// Whether DuckDB would give each column of the answer as a HUGEINT.
+pub fn hugeints(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<bool>> {
+    Ok(dialect::hugeints(as_written(query, snapshot)?)?)
+}
+
+fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
     let plan = Names::new(Some(snapshot)).plan(ast::Statement::Query(query))?;
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
@@ -158,7 +165,11 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         return not_impl_err!("an answer cannot hold a date or a time in a tuple; leave out its parentheses");
     }
     bulk::check(&plan)?;
-    let plan = once::tell_draws_apart(plan)?;
+    unions::gather(plan).data()
+}
+
+fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
+    let plan = once::tell_draws_apart(as_written(query, snapshot)?)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
     let plan = ahead::operands(plan)?;
     let plan = correlated::admit(dialect::follow_numbers(plan)?)?;

@@ -47,6 +47,13 @@ const PATTERNS: [(&str, &str); 18] = [
     ("AM", "%p"),
 ];
 
+/// Those of PostgreSQL's patterns by which a cast reads too, and the shapes of their texts. Superset writes its times so.
+const ISO_PATTERNS: [(&str, &str); 3] = [
+    ("YYYY-MM-DD", "0000-00-00"),
+    ("YYYY-MM-DD HH24:MI:SS", "0000-00-00 00:00:00"),
+    ("YYYY-MM-DD HH24:MI:SS.US", "0000-00-00 00:00:00.000000"),
+];
+
 const DATE_PARTS: [(&str, &str); 16] = [
     ("year", "year"),
     ("quarter", "quarter"),
@@ -175,6 +182,12 @@ fn template(name: &str, args: &[&Expr]) -> Option<String> {
         ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END".into(),
         ("mod", [_, _]) => "($1 % $2)".into(),
         ("date", [_]) => "CAST($1 AS DATE)".into(),
+        ("to_date", [text, pattern]) if is_in_iso(text, pattern, &ISO_PATTERNS[..1]) => {
+            "CAST($1 AS DATE)".into()
+        }
+        ("to_timestamp", [text, pattern]) if is_in_iso(text, pattern, &ISO_PATTERNS) => {
+            "CAST($1 AS TIMESTAMP)".into()
+        }
         ("date_add", [_, _]) => "($1 + $2)".into(),
         ("dayname", [_]) => "to_char($1, '%A')".into(),
         ("monthname", [_]) => "to_char($1, '%B')".into(),
@@ -199,6 +212,11 @@ fn template(name: &str, args: &[&Expr]) -> Option<String> {
         (_, [_]) => format!("date_part('{}', $1)", DATE_PARTS.iter().find(|(theirs, _)| *theirs == name)?.1),
         _ => return None,
     })
+}
+
+fn is_in_iso(text: &Expr, pattern: &Expr, known: &[(&str, &str)]) -> bool {
+    let (Some(text), Some(pattern)) = (text_of(text), text_of(pattern)) else { return false };
+    known.contains(&(&pattern.to_uppercase(), &text.replace(|it: char| it.is_ascii_digit(), "0")))
 }
 
 pub fn arguments(call: &Function) -> Option<Vec<&Expr>> {
@@ -246,7 +264,7 @@ pub fn label_cast(expr: &mut Expr, of_constants: bool) {
     }
 }
 
-fn is_hugeint(of: &DataType) -> bool {
+pub fn is_hugeint(of: &DataType) -> bool {
     of.to_string().eq_ignore_ascii_case("hugeint")
 }
 

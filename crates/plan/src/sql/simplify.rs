@@ -19,6 +19,8 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
+use crate::dialect::mend_floats;
+
 /// These stand for a CASE, a cast or a constant, and cannot be called.
 const SHORTHANDS: [&str; 10] = [
     "coalesce",
@@ -74,7 +76,9 @@ impl Simplifier {
                     ExprSimplifyResult::Original(args) => func.call(args),
                 }
             }
-            _ if is_constant(&expr) => ExprSimplifier::new(self.0.clone()).simplify(expr)?,
+            _ if is_constant(&expr) => {
+                ExprSimplifier::new(self.0.clone()).simplify(mend_floats(expr, &DFSchema::empty())?)?
+            }
             Expr::Not(inner) => negated(*inner),
             Expr::Between(Between { expr, negated: is_negated, low, high }) => {
                 let low = self.node((*expr).clone().gt_eq(*low))?;

@@ -6,7 +6,7 @@
 //! cannot tell.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::correlated::AMONG;
 use crate::online::constants;
 
 pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -69,17 +70,21 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
 }
 
 /// An IN whose rows are marked, and not filtered. DataFusion would select a column of the subquery twice if anything with its
-/// name is written with no table, as the column itself is once the subquery is marked to be run once.
+/// name is written with no table, as the column itself is once the subquery is marked to be run once, or is DISTINCT.
 fn marked(sought: Box<Expr>, mut rows: Subquery) -> Result<Expr> {
     if let [column] = &rows.subquery.schema().columns()[..]
         && let Some(head) = rows.subquery.head_output_expr()?
-        && ([&head, &sought].iter().flat_map(|it| it.column_refs()))
-            .chain(rows.outer_ref_columns.is_empty().then_some(column))
-            .any(|it| it.relation.is_none() && it.name == column.name)
     {
-        let named = LogicalPlanBuilder::from(rows.subquery)
-            .project([Expr::Column(column.clone()).alias("#sought")])?;
-        rows.subquery = named.alias("#among")?.build()?.into();
+        // The keys of a correlated one are selected too.
+        let may_be_selected = |it: &Column| it.name == column.name || !rows.outer_ref_columns.is_empty();
+        let mut names = [&head, &sought].into_iter().flat_map(Expr::column_refs).chain([column]);
+        if names.any(|it| it.relation.is_none() && may_be_selected(it)) {
+            // Not an alias of the whole subquery, which would hide those keys.
+            let renamed = Expr::Column(column.clone()).alias_qualified(Some(AMONG), "#sought");
+            let named = LogicalPlanBuilder::from(rows.subquery).project([renamed])?;
+            rows.subquery =
+                named.project([Expr::Column(Column::new(Some(AMONG), "#sought"))])?.build()?.into();
+        }
     }
     Ok(Expr::InSubquery(InSubquery::new(sought, rows, false)))
 }

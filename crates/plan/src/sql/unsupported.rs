@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
+    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr, Query,
     Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, WindowSpec,
     WindowType, visit_expressions,
@@ -105,44 +105,70 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
     }
 }
 
-/// A DECIMAL with no precision has three places, as in DuckDB. In PostgreSQL it has any number, and these are the ways in
-/// which its drivers count on that. A text is judged here, and anything else is labelled, to be judged by its type.
-/// Of one expression, before those inside it are spelled out.
-pub fn in_bare_decimal(expr: &mut Expr) -> Result<()> {
-    if let Some(text) = cast_to_bare(expr).and_then(|value| text_of(value)) {
-        let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
-        if places > BARE_PLACES || text.contains("E-") {
-            return Err(lost_places());
+/// A DECIMAL with no precision has three places, as in DuckDB. In PostgreSQL it has any number, and its drivers count on
+/// that when they write a parameter as a text. Of one expression, before those inside it are spelled out.
+pub fn in_bare_decimal(expr: &Expr) -> Result<()> {
+    let Some(text) = cast_to_bare(expr).map(unnested).and_then(text_of) else { return Ok(()) };
+    let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
+    if places > BARE_PLACES || text.to_uppercase().contains("E-") { Err(lost_places()) } else { Ok(()) }
+}
+
+/// Labels the other ways in which they count on it, to be judged by the types of what is cast. The label is around the whole
+/// computation, so that its operands still match the keys of a GROUP BY.
+pub fn label_bare_decimals(expr: &mut Expr) {
+    let are_bare = |operands: &[&Expr]| operands.iter().all(|it| cast_to_bare(it).is_some());
+    match expr {
+        Expr::BinaryOp { left, op: BinaryOperator::Modulo, right } if are_bare(&[left, right]) => {
+            label(expr, ALL_PLACES.into())
         }
+        // As SQLAlchemy spells every division by what it does not know to have places.
+        Expr::BinaryOp { op: BinaryOperator::Divide, right, .. }
+            if matches!(
+                **right,
+                Expr::Cast { kind: CastKind::Cast, data_type: DataType::Numeric(ExactNumberInfo::None), .. }
+            ) =>
+        {
+            label(expr, ALL_PLACES.into())
+        }
+        Expr::Function(_)
+            if operands_of("log", expr).is_some_and(|it| are_bare(&it))
+                || rounded_bare(expr).is_some_and(|(_, kept)| kept > BARE_PLACES as i64) =>
+        {
+            label(expr, ALL_PLACES.into())
+        }
+        // Rounding to fewer places rounds twice. That is too common to refuse, but for how Ibis spells it.
+        Expr::Cast { kind: CastKind::Cast, expr: value, data_type, .. }
+            if rounded_bare(value).is_some_and(|(bare, kept)| is_as_in_ibis(bare, kept, data_type)) =>
+        {
+            label(value, ALL_PLACES.into())
+        }
+        _ => {}
     }
-    let operands: Vec<&mut Expr> = match expr {
-        Expr::BinaryOp { left, op: BinaryOperator::Modulo, right } => vec![left, right],
-        Expr::Function(call) => {
-            let count = match (call.name.to_string().to_lowercase().as_str(), arguments(call).as_deref()) {
-                ("round", Some([_, kept])) => usize::from(
-                    unnested(kept).to_string().parse().is_ok_and(|kept: usize| kept > BARE_PLACES),
-                ),
-                ("log", Some([_, _])) => 2,
-                _ => 0,
-            };
-            let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
-            let each = list.args.iter_mut().take(count).filter_map(|arg| match arg {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(arg)) => Some(arg),
-                _ => None,
-            });
-            each.collect()
-        }
-        _ => return Ok(()),
-    };
-    let values: Option<Vec<_>> = operands.into_iter().map(cast_to_bare).collect();
-    values.into_iter().flatten().for_each(|value| label(value, ALL_PLACES.into()));
-    Ok(())
+}
+
+/// `CAST(ROUND(CAST("t0"."x" AS DECIMAL), 2) AS DOUBLE PRECISION)`, or `.. AS DECIMAL(12, 2))`.
+fn is_as_in_ibis(bare: &Expr, kept: i64, to: &DataType) -> bool {
+    use ExactNumberInfo::PrecisionAndScale;
+    matches!(bare, Expr::Cast { kind: CastKind::Cast, data_type: DataType::Decimal(_), .. })
+        && matches!(to, DataType::DoublePrecision | DataType::Decimal(PrecisionAndScale(..)))
+        && kept < BARE_PLACES as i64
+}
+
+/// Of a ROUND of a cast to a DECIMAL with no precision: the cast, and the places that are kept.
+fn rounded_bare(expr: &Expr) -> Option<(&Expr, i64)> {
+    let [value, kept] = operands_of("round", expr)?;
+    cast_to_bare(value)?;
+    Some((value, unnested(kept).to_string().parse().ok()?))
+}
+
+fn operands_of<'a>(function: &str, expr: &'a Expr) -> Option<[&'a Expr; 2]> {
+    let Expr::Function(call) = expr else { return None };
+    call.name.to_string().eq_ignore_ascii_case(function).then(|| arguments(call)?.try_into().ok())?
 }
 
 /// What it casts to a DECIMAL with no precision.
-fn cast_to_bare(expr: &mut Expr) -> Option<&mut Expr> {
-    match expr {
-        Expr::Nested(inner) => cast_to_bare(inner),
+fn cast_to_bare(expr: &Expr) -> Option<&Expr> {
+    match unnested(expr) {
         Expr::Cast {
             expr: value,
             data_type: DataType::Decimal(ExactNumberInfo::None) | DataType::Numeric(ExactNumberInfo::None),

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::formulas::{expressions, stored_type_named};
 use super::rows::{unchanged, writable};
 use super::{quoted, require_same, unsupported};
-use crate::sql::definitions::{normalize, target};
+use crate::sql::definitions::{declared, normalize, target};
 use crate::sql::shorthand::text_of;
 use crate::{CorrectionPlan, Rewrite, Write};
 
@@ -42,7 +42,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
             {
                 if !(*if_not_exists && find(&columns, &column_def.name).is_ok()) {
                     let data_type = stored_type_named(&column_def.data_type.to_string())?;
-                    columns.push((Field::new(normalize(&column_def.name), data_type, true), None));
+                    columns.push((declared(column_def, data_type), None));
                 }
             }
             AlterTableOperation::DropColumn { column_names, if_exists, .. } => {

@@ -7,14 +7,16 @@ mod alter;
 mod formulas;
 mod rows;
 
+use arrow::datatypes::{DataType, Schema};
 use ballpark_catalog::{Change, Definition, Snapshot, View};
 use ballpark_error::{Error, Result};
+use ballpark_storage::{hugeint, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
 pub use self::formulas::{condition, stored_type_named};
 use super::definitions::{self, target};
-use super::query::Typed;
+use super::query::{Typed, hugeints};
 use super::{parse, views};
 use crate::{ExactPlan, Write};
 
@@ -71,8 +73,17 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
             Err(error)
         };
     }
-    let rows = exactly(parse::prepared(ast::Statement::Query(query.clone()))?, snapshot)?;
-    let schema = ballpark_storage::stored_schema(&rows.schema)?;
+    let prepared = || parse::prepared(ast::Statement::Query(query.clone()));
+    let rows = exactly(prepared()?, snapshot)?;
+    let mut fields = rows.schema.fields().to_vec();
+    if fields.iter().any(|field| matches!(field.data_type(), DataType::Decimal128(_, 0)))
+        && let ast::Statement::Query(query) = prepared()?
+    {
+        for (field, _) in fields.iter_mut().zip(hugeints(query, snapshot)?).filter(|(_, is_one)| *is_one) {
+            *field = hugeint(field.name()).into();
+        }
+    }
+    let schema = stored_schema(&Schema::new(fields))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     Ok(Write::Append { table: Definition { name, schema, shard_key, time_column }, rows, creates: true })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{Projection, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
-use ballpark_storage::SegmentId;
+use ballpark_storage::{SegmentId, is_hugeint};
 use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -219,7 +219,8 @@ fn where_clause(selection: &Option<ast::Expr>) -> String {
 
 fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
     let value = if is_time(column) { format!("text_for_column({value})") } else { value.to_string() };
-    format!("CAST({value} AS {})", type_name(column.data_type()))
+    let to = if is_hugeint(column) { "HUGEINT".into() } else { type_name(column.data_type()) };
+    format!("CAST({value} AS {to})")
 }
 
 fn is_time(column: &Field) -> bool {

@@ -3,7 +3,9 @@
 //! Clients ask about these in PostgreSQL's most elaborate SQL, but it need not be understood. A query that needs a
 //! row of one is empty, and an outer join to one gives only NULLs.
 
-use datafusion::sql::sqlparser::ast::{Join, JoinOperator, Query, Select, SetExpr, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, Join, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, Value,
+};
 
 use super::{has_view, plain_name};
 
@@ -18,14 +20,40 @@ pub fn is_empty(query: &Query, known: &[String]) -> bool {
     has_no_rows(&query.body, &known)
 }
 
-fn has_no_rows(body: &SetExpr, known: &[String]) -> bool {
+/// Makes zeros of the counts of a SELECT that only counts such rows.
+pub fn count_nothing(select: &mut Select) {
+    if only_counts(select) && reads_nothing(select, &[]) {
+        (select.from, select.selection) = (Vec::new(), None);
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(count) | SelectItem::ExprWithAlias { expr: count, .. } = item {
+                *count = Expr::value(Value::Number("0".into(), false));
+            }
+        }
+    }
+}
+
+fn only_counts(select: &Select) -> bool {
+    let is_count = |item: &SelectItem| {
+        matches!(item, SelectItem::UnnamedExpr(Expr::Function(call)) | SelectItem::ExprWithAlias { expr: Expr::Function(call), .. }
+            if plain_name(&call.name) == "count" && call.over.is_none())
+    };
+    select.projection.iter().all(is_count)
+        && select.having.is_none()
+        && matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+fn reads_nothing(select: &Select, known: &[String]) -> bool {
     let is_inner =
         |join: &&Join| matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_));
+    select.from.iter().any(|from| {
+        is_absent(&from.relation, known)
+            || from.joins.iter().filter(is_inner).any(|join| is_absent(&join.relation, known))
+    })
+}
+
+fn has_no_rows(body: &SetExpr, known: &[String]) -> bool {
     match body {
-        SetExpr::Select(select) => select.from.iter().any(|from| {
-            is_absent(&from.relation, known)
-                || from.joins.iter().filter(is_inner).any(|join| is_absent(&join.relation, known))
-        }),
+        SetExpr::Select(select) => reads_nothing(select, known) && !only_counts(select),
         SetExpr::SetOperation { left, right, .. } => has_no_rows(left, known) && has_no_rows(right, known),
         SetExpr::Query(query) => is_empty(query, known),
         _ => false,

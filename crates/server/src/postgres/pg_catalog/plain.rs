@@ -350,6 +350,7 @@ impl VisitorMut for MakePlain<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        absent::count_nothing(select);
         if let Some(removed) = self.removed.last_mut() {
             *removed = absent::remove_outer_joins(select);
         }

@@ -47,6 +47,10 @@ SELECT 'ballpark' AS table_catalog, 'public' AS table_schema, name AS table_name
        CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
 FROM ballpark_tables;
 
+CREATE VIEW information_schema_views AS
+SELECT 'ballpark' AS table_catalog, 'public' AS table_schema, name AS table_name, CAST(NULL AS TEXT) AS view_definition
+FROM ballpark_tables WHERE kind = 'v';
+
 CREATE VIEW information_schema_columns AS
 SELECT 'ballpark' AS table_catalog, 'public' AS table_schema, t.name AS table_name, c.name AS column_name,
        place AS ordinal_position, format_type(type_oid, -1) AS data_type, 'YES' AS is_nullable,

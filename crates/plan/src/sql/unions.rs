@@ -1,0 +1,101 @@
+//! Which branches of unions share a type.
+//!
+//! DuckDB finds one for a whole chain of like unions, but a union in parentheses has its own. So `0.5 UNION ALL 1 UNION
+//! ALL 'x'` has the text `1`, and with parentheses around the numbers `1.0`. DataFusion plans both as a pair in a pair.
+//! What it would forget is marked in the syntax with a `LIMIT NULL`, which limits nothing, and is taken off the plan.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Distinct, Expr, Limit, LogicalPlan, Union};
+use datafusion::sql::sqlparser::ast::{self, LimitClause, Query, SetExpr, SetOperator, Value, Values};
+
+/// Of one query, but not of those inside it.
+pub fn mark(query: &mut Query) {
+    let mut bodies = vec![&mut *query.body];
+    while let Some(body) = bodies.pop() {
+        if let SetExpr::SetOperation { left, right, .. } = body {
+            if is_in_parentheses(left) {
+                limit_to_all(left);
+            }
+            bodies.extend([&mut **left, right]);
+        }
+    }
+    // DataFusion casts the later turns to what it takes for the types of the first. The mark keeps its casts from ours.
+    for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
+        if let SetExpr::SetOperation { op: SetOperator::Union, right, .. } = &mut *cte.query.body {
+            limit_to_all(right);
+        }
+    }
+}
+
+fn is_in_parentheses(union: &SetExpr) -> bool {
+    let SetExpr::Query(inner) = union else { return false };
+    matches!(*inner.body, SetExpr::SetOperation { op: SetOperator::Union, .. })
+        || is_in_parentheses(&inner.body)
+}
+
+fn limit_to_all(rows: &mut SetExpr) {
+    let none = SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows: Vec::new() });
+    let limit = Some(ast::Expr::value(Value::Null.with_empty_span()));
+    *rows = SetExpr::Query(Box::new(Query {
+        with: None,
+        body: std::mem::replace(rows, none).into(),
+        order_by: None,
+        limit_clause: Some(LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() }),
+        fetch: None,
+        locks: Vec::new(),
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators: Vec::new(),
+    }));
+}
+
+/// Makes each chain one union. The later turns of a recursive CTE are left with their own types, for `adapt` to cast.
+pub fn gather(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_down_with_subqueries(|mut step| {
+        while let Some(rows) = marked(&step) {
+            step = LogicalPlan::clone(rows);
+        }
+        match &mut step {
+            LogicalPlan::Union(union) => take_in_chain(union, false),
+            LogicalPlan::Distinct(Distinct::All(rows)) => {
+                if let LogicalPlan::Union(union) = Arc::make_mut(rows) {
+                    take_in_chain(union, true);
+                    // A UNION ALL before it is another chain, so this must not be visited as one.
+                    *rows = LogicalPlan::clone(rows).map_children(gather)?.data.into();
+                    return Ok(Transformed::new(step, true, TreeNodeRecursion::Jump));
+                }
+            }
+            LogicalPlan::RecursiveQuery(it) => {
+                if let LogicalPlan::Projection(casts) = &*it.recursive_term
+                    && let Some(rows) = marked(&casts.input)
+                {
+                    it.recursive_term = rows.clone();
+                }
+            }
+            _ => {}
+        }
+        Ok(Transformed::yes(step))
+    })
+}
+
+fn marked(step: &LogicalPlan) -> Option<&Arc<LogicalPlan>> {
+    let LogicalPlan::Limit(Limit { skip: None, fetch: Some(fetch), input }) = step else { return None };
+    matches!(**fetch, Expr::Literal(ScalarValue::Null, _)).then_some(input)
+}
+
+fn take_in_chain(union: &mut Union, is_distinct: bool) {
+    loop {
+        let earlier = match &*union.inputs[0] {
+            LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => &**rows,
+            other if !is_distinct => other,
+            _ => return,
+        };
+        let LogicalPlan::Union(earlier) = earlier else { return };
+        let branches = earlier.inputs.clone();
+        union.inputs.splice(..1, branches);
+    }
+}
