@@ -3,8 +3,9 @@
 //! Its readers need no grant on what it names, but names can come to mean other things. An admin's view lends whatever
 //! bears them. Anybody else's lends only the very tables and views that its author could read when it was made.
 //!
-//! Earlier releases did not store who made a view. Such a one goes on lending what it did, and never comes to lend more:
-//! before any name gets a new meaning, the view is *pinned* to what its names stand for.
+//! Earlier releases did not store who made a view. A loader may have planted such a one, and nothing tells it from an admin's. So it
+//! lends only what anybody could have put in a view: before a grant changes or a name gets a new meaning, it is *pinned* to those
+//! of its tables and views that are open to everybody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -13,7 +14,7 @@ use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Change, Snapshot};
+use crate::{Change, PUBLIC, Snapshot};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
 
@@ -30,7 +31,7 @@ pub struct View {
 enum Author {
     Admin,
     Pinned(Pins),
-    /// No name has had a new meaning since an earlier release stored it.
+    /// An earlier release stored it, and it has not been pinned yet.
     Unrecorded,
 }
 
@@ -45,6 +46,8 @@ struct Pins {
 impl View {
     /// A restore begins its CREATE VIEW with this, so that the view does not become the admin's who restores it.
     pub const OF_ANOTHER_AUTHOR: &str = "-- restored for another author\n";
+    /// Or with this, if the backup is of a release that did not say who had made its views.
+    pub const OF_AN_UNKNOWN_AUTHOR: &str = "-- restored for an unknown author\n";
 
     /// By whoever is viewing the snapshot. `names` are those of the tables and views that the SQL may read.
     pub fn new(sql: String, names: impl IntoIterator<Item = String>, snapshot: &Snapshot) -> Self {
@@ -57,13 +60,22 @@ impl View {
 
     /// Unless it is a loader's, it becomes nobody's, and lends only what its names now stand for.
     pub fn disowned(self, snapshot: &Snapshot) -> Self {
+        self.pinned_to(|_| true, snapshot)
+    }
+
+    /// The same, of only what everybody may read.
+    pub fn distrusted(self, snapshot: &Snapshot) -> Self {
+        self.pinned_to(|name| snapshot.latest_access().readers_of(name).contains(PUBLIC), snapshot)
+    }
+
+    fn pinned_to(self, may_lend: impl Fn(&str) -> bool, snapshot: &Snapshot) -> Self {
         if self.author().is_some() {
             return self;
         }
         // No SQL is parsed here. A name too many does no harm, since it is never asked about.
         let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
         let (sql, names) = (plain(&self.sql), snapshot.tables.keys().chain(snapshot.views.keys()));
-        let names = names.filter(|name| sql.contains(&plain(name))).cloned();
+        let names = names.filter(|name| sql.contains(&plain(name)) && may_lend(name)).cloned();
         Self { author: Author::pinned("", names, snapshot), ..self }
     }
 
@@ -84,7 +96,7 @@ impl View {
 
     /// Whether its readers may read, through it, what now bears this name.
     pub fn lends(&self, name: &str, snapshot: &Snapshot) -> bool {
-        let Author::Pinned(Pins { read, .. }) = &self.author else { return true };
+        let Author::Pinned(Pins { read, .. }) = &self.author else { return self.is_an_admins() };
         let author_of_that = snapshot.views.get(name).and_then(Self::author);
         let is_authors_own = author_of_that.is_some() && author_of_that == self.author();
         read.get(name).is_some_and(|then| is_authors_own || identity(name, snapshot) == Some(*then))
@@ -127,16 +139,16 @@ impl Author {
 impl Snapshot {
     /// The next view that must be pinned before this change may land.
     pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
-        let gives_a_name = match change {
-            Change::CreateTable(_) | Change::CreateView { .. } => true,
+        let may_matter = match change {
+            Change::CreateTable(_) | Change::CreateView { .. } | Change::Access(_) => true,
             Change::Load { table, .. } => !self.tables.contains_key(&table.name),
             Change::Publish(publication) => !self.tables.contains_key(&publication.table.name),
             Change::Correct { correction, .. } => !self.tables.contains_key(&correction.table.name),
             _ => false,
         };
-        let mut views = gives_a_name.then(|| self.views.iter())?;
+        let mut views = may_matter.then(|| self.views.iter())?;
         let (name, view) = views.find(|(_, view)| view.author == Author::Unrecorded)?;
-        Some(Change::CreateView { name: name.clone(), view: view.clone().disowned(self), or_replace: true })
+        Some(Change::CreateView { name: name.clone(), view: view.clone().distrusted(self), or_replace: true })
     }
 }
 

@@ -271,7 +271,16 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             made => made?,
         }
     }
-    restore_views(client, views, &admins_views).await
+    for (name, sql) in views.iter().filter(|_| admins_views.is_none()) {
+        if ballpark_plan::names_in(sql).iter().any(|name| closed.contains_key(name)) {
+            let why = "since the backup does not say who made it; read its SQL, and replace it to trust it";
+            eprintln!(
+                "warning: the view {} shares nothing that is closed, {why}",
+                super::printable_lines(name)
+            );
+        }
+    }
+    restore_views(client, views, admins_views.as_ref()).await
 }
 
 /// Each batch would otherwise be sent with the whole dictionary of each of its columns.
@@ -283,13 +292,17 @@ fn compacted(batch: &RecordBatch) -> Result<RecordBatch> {
 async fn restore_views(
     client: &Client,
     views: BTreeMap<String, String>,
-    admins: &BTreeSet<String>,
+    admins: Option<&BTreeSet<String>>,
 ) -> Result<()> {
     let mut waiting = Vec::from_iter(views);
     loop {
         let mut refused = Vec::new();
         for (name, sql) in &waiting {
-            let author = if admins.contains(name) { "" } else { View::OF_ANOTHER_AUTHOR };
+            let author = match admins {
+                Some(admins) if admins.contains(name) => "",
+                Some(_) => View::OF_ANOTHER_AUTHOR,
+                None => View::OF_AN_UNKNOWN_AUTHOR,
+            };
             match client.execute(format!("{author}CREATE VIEW {} AS {sql}", quoted(name))).await {
                 Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
                 made => made?,

@@ -79,15 +79,15 @@ fn of_format_13() -> tempfile::TempDir {
 }
 
 #[tokio::test]
-async fn a_view_with_no_author_lends_what_it_did_and_never_more() {
+async fn a_view_with_no_author_lends_nothing_that_was_closed_and_never_comes_to() {
     let dir = of_format_13();
     let catalog = open(&dir).await.unwrap();
     let before = catalog.latest().await.unwrap();
-    assert!(before.views["early_view"].lends("early", &before));
+    assert!(!before.views["early_view"].lends("early", &before));
     catalog.commit(Change::DropTable { name: "early".into() }).await.unwrap();
     catalog.commit(Change::CreateTable(before.tables["early"].definition())).await.unwrap();
     let now = open(&dir).await.unwrap().latest().await.unwrap();
-    assert!(!now.views["early_view"].lends("early", &now) && now.views["late_view"].lends("late", &now));
+    assert!(!now.views["early_view"].lends("early", &now) && !now.views["late_view"].lends("late", &now));
     assert_eq!(now.views, before.views);
 }
 

@@ -23,8 +23,7 @@ pub struct Backup {
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
-    #[serde(default)]
-    pub admins_views: BTreeSet<String>,
+    pub admins_views: Option<BTreeSet<String>>,
     /// Those that an admin created, each as what follows its name in CREATE PROJECTION. They are built again.
     pub projections: BTreeMap<String, String>,
     /// The readers of each table and view that not everybody may read.
@@ -117,7 +116,7 @@ impl Coordinator {
         let created = snapshot.projections.values().filter(|it| it.reason.is_none());
         let admins_views = snapshot.views.iter().filter(|(_, view)| view.is_an_admins());
         Ok(Backup {
-            admins_views: admins_views.map(|(name, _)| name.clone()).collect(),
+            admins_views: Some(admins_views.map(|(name, _)| name.clone()).collect()),
             projections: created
                 .map(|it| (it.name.clone(), ballpark_plan::spelled(&it.definition)))
                 .collect(),

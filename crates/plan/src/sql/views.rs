@@ -38,9 +38,17 @@ impl Expansions {
     /// Every name in a query passes through here.
     pub fn require_read(&self, name: &str, snapshot: &Snapshot) -> Result<()> {
         let Err(refusal) = snapshot.require_read(name) else { return Ok(()) };
-        self.innermost.as_ref().filter(|view| view.lends(name, snapshot)).ok_or(refusal)?;
-        self.has_lent.set(true);
-        Ok(())
+        match &self.innermost {
+            Some(view) if view.lends(name, snapshot) => {
+                self.has_lent.set(true);
+                Ok(())
+            }
+            Some(view) if view.author().is_none() => {
+                let why = "its author is not known, so an admin must replace the view before it shares that";
+                Err(Error { message: format!("{refusal}; {why}"), ..refusal })
+            }
+            _ => Err(refusal),
+        }
     }
 
     pub fn expand(&self, name: &str, view: &View, snapshot: &Snapshot) -> Planned<Arc<dyn TableSource>> {

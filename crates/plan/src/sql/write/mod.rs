@@ -42,9 +42,7 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
         ast::Statement::Insert(insert) => rows::insert(insert, snapshot)?,
         ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
         ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
-        ast::Statement::CreateView(create) => {
-            create_view(create, sql.starts_with(View::OF_ANOTHER_AUTHOR), snapshot)?
-        }
+        ast::Statement::CreateView(create) => create_view(create, sql, snapshot)?,
         ast::Statement::Drop { object_type: ObjectType::View, if_exists, names, .. } if names.len() == 1 => {
             match target(&names[0], snapshot)? {
                 name if *if_exists && !snapshot.views.contains_key(&name) => {
@@ -88,7 +86,7 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     Ok(Write::Append { table: Definition { name, schema, shard_key, time_column }, rows, creates: true })
 }
 
-fn create_view(create: &CreateView, is_anothers: bool, snapshot: &Snapshot) -> Result<Write> {
+fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Result<Write> {
     let CreateView { name, columns, query, or_replace, if_not_exists, .. } = create;
     let columns = columns.iter().map(|column| &column.name).join(", ");
     let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
@@ -105,7 +103,11 @@ fn create_view(create: &CreateView, is_anothers: bool, snapshot: &Snapshot) -> R
     let sql =
         if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
     let view = View::new(sql.clone(), views::names_in(&sql), snapshot);
-    let view = if is_anothers { view.disowned(snapshot) } else { view };
+    let view = match view {
+        _ if statement.starts_with(View::OF_ANOTHER_AUTHOR) => view.disowned(snapshot),
+        _ if statement.starts_with(View::OF_AN_UNKNOWN_AUTHOR) => view.distrusted(snapshot),
+        view => view,
+    };
     // Tried with the view in place, so that one which names itself is found out now. It is the very text that will be
     // stored, so what it reads is checked against its author's grants.
     let mut with_it = snapshot.clone();
