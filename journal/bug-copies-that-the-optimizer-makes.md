@@ -1,12 +1,19 @@
-# Copies that the optimizer makes of a long expression take all memory (open)
+# Copies that the optimizer made of a long expression took all memory
 
-**How it showed.** `WHERE x IN (..)` with 150,000 values over a `UNION ALL` of 60 branches aborted a coordinator with `--memory=512` at a hard limit of 4 GiB, in some 4 s. Over one table it took 425 MiB.
-So did nine nested `BETWEEN`s around a list of 20,000. Any reader can send these, and `490106c` ends the same way.
+**How it showed.** `WHERE x IN (..)` with 150,000 values over a `UNION ALL` of 60 branches aborted a coordinator with `--memory=512` at a hard limit of 4 GiB, in some 4 s.
+So did nine nested `BETWEEN`s around a list of 20,000. Any reader could send these.
 
-**Found by.** A tester of [the limit on a plan's terms](bug-more-copies-of-what-is-named.md).
+**Found by.** A tester of [the limit on a plan's terms](bug-more-copies-of-what-is-named.md). Nesting 42 kinds of expression in themselves, and passing each through 24 CTEs, then found
+more: a filter carried across a hundred keys of a join, or moved through layers of `COALESCE`, `BETWEEN` or `year(..) = ..`; and a nested subject of `IN (y, 1, 2)`, `IN (SELECT ..)` or `> ALL`.
 
-**Cause.** `sql/bulk.rs` counts a filter once, though it is later pushed into each branch. It counts the subject of a `BETWEEN` once, though that becomes two comparisons.
+**Cause.** `sql/bulk.rs` counted each expression once, and rewrites then copied it. And its limit of a million terms, at 1 to 2 KB each, was the same on any node.
 
-**What is left.** Both, for want of time.
+**Fix.** The copies that a query cannot do without are counted beforehand, subqueries and all. Those that only save time, which are all the moves of a filter, come out of an allowance of
+65,536 terms a pass. Once it is spent, a condition stays where it is, so the query is still answered. A year becomes a range only of a short expression.
+The limit follows the coordinator's memory, and a large plan asks whether that memory is free.
 
-**Test.** `test_no_copies_that_the_optimizer_makes_*` in `tests/defects/test_sharing.py` is expected to fail.
+**Test.** `test_no_copies_that_the_optimizer_makes_*` in `tests/defects/test_sharing.py`. `test_a_condition_is_not_moved_*` and `test_what_must_be_copied_*` in `test_memory.py`.
+
+**Cost.** A long list over many branches rules out none of their segments. A coordinator of under 4 GiB refuses plans of over one term for each 4 KiB, or 205,000, as `too_large`.
+
+**Who tried to break it.** Nobody yet.

@@ -30,7 +30,7 @@ const OF_DOUBLES: [&str; 22] = [
 ];
 
 /// Each item of a list that is written as comparisons adds a level to the expression.
-const MOST_SPELLED_OUT: usize = 64;
+pub const MOST_SPELLED_OUT: usize = 64;
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
     adapt_steps(plan).data().and_then(infinity::guard).and_then(with_short_lists)

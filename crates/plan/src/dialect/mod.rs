@@ -54,6 +54,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
+pub(crate) use adapt::MOST_SPELLED_OUT;
 pub use adapt::adapt;
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;

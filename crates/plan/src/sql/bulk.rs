@@ -2,20 +2,34 @@
 //!
 //! Each CTE may use the one before it twice, as a table or as a column, so sixty of them can stand for 2^60
 //! steps or operators. DataFusion would write them all out, and nothing can interrupt it.
+//!
+//! Rewrites copy too. The copies that a query cannot do without are foreseen here, as of the subject of a BETWEEN. Those that
+//! only save time are made out of an [`Allowance`], and left unmade once that is spent.
 
 use std::cell::Cell;
 use std::collections::HashSet;
 
 use ballpark_error::Error;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan};
+
+use crate::dialect::MOST_SPELLED_OUT;
 
 const MOST_STEPS: usize = 1_000;
 const MOST_OPERATORS: usize = 20_000;
 /// The operators and values of a whole plan, were each column written out wherever something is made of it.
 const MOST_TERMS: usize = 1_000_000;
+/// A small node allows one for each so many of its bytes, and always a few more than a statement can spell out.
+const NODE_BYTES_A_TERM: usize = 4096;
+const SPELLED_TERMS: usize = 205_000;
+/// About what one copy of a term takes.
+const BYTES_A_TERM: usize = 200;
+/// A step weighs as much as so many.
+const TERMS_A_STEP: usize = 20;
+/// What one pass may add to a plan in order to save time.
+const SPARE_TERMS: usize = 1 << 16;
 /// A text counts as one more term for each so many bytes.
 const TERM_BYTES: usize = 128;
 /// A cast counts twice.
@@ -45,7 +59,95 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
     if visits(plan)? > MOST_VISITS {
         return Err(too_large().into());
     }
-    sizes(plan, &Cell::new(0)).map(drop)
+    let written_out = Cell::new(0);
+    sizes(plan, &written_out)?;
+    match terms_of_plan(plan).max(written_out.get()) {
+        terms if terms > most_terms() => Err(too_large().into()),
+        // Several such plans may be under way.
+        terms if terms > SPARE_TERMS => Ok(ballpark_memory::Watch::default().check(terms * BYTES_A_TERM)?),
+        _ => Ok(()),
+    }
+}
+
+fn most_terms() -> usize {
+    (ballpark_memory::total() / NODE_BYTES_A_TERM).clamp(SPELLED_TERMS, MOST_TERMS)
+}
+
+/// How many terms a pass may still add to a plan.
+pub struct Allowance(usize);
+
+impl Allowance {
+    pub fn of(plan: &LogicalPlan) -> Self {
+        Self((most_terms().saturating_sub(terms_of_plan(plan)) / 2).clamp(SPARE_TERMS / 16, SPARE_TERMS))
+    }
+
+    /// False, and nothing is spent, if there are not so many left.
+    pub fn spend(&mut self, terms: usize) -> bool {
+        self.0.checked_sub(terms).map(|left| self.0 = left).is_some()
+    }
+}
+
+fn terms_of_plan(plan: &LogicalPlan) -> usize {
+    let mut all = 0_usize;
+    _ = plan.apply(|step| {
+        all = all.saturating_add(TERMS_A_STEP);
+        step.apply_expressions(|expr| {
+            all = all.saturating_add(terms(expr));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    all
+}
+
+/// The operators and values of an expression and its subqueries, once each operand is written as often as it will be needed.
+pub fn terms(expr: &Expr) -> usize {
+    terms_with(expr, &|_| None)
+}
+
+/// The same, where `known` has the terms of the parts that are to be replaced.
+pub fn terms_with(expr: &Expr, known: &dyn Fn(&Expr) -> Option<usize>) -> usize {
+    if let Some(terms) = known(expr) {
+        return terms;
+    }
+    let mut all = own_terms(expr).saturating_add(match expr {
+        Expr::ScalarSubquery(it) => terms_of_plan(&it.subquery),
+        Expr::Exists(it) => terms_of_plan(&it.subquery.subquery),
+        Expr::InSubquery(it) => terms_of_plan(&it.subquery.subquery),
+        Expr::SetComparison(it) => terms_of_plan(&it.subquery.subquery),
+        _ => 0,
+    });
+    let (copies, mut operands) = (first_operands_and_copies(expr), 0);
+    _ = expr.apply_children(|operand| {
+        let times = if operands < copies.0 { copies.1 } else { 1 };
+        (all, operands) =
+            (all.saturating_add(terms_with(operand, known).saturating_mul(times)), operands + 1);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    all
+}
+
+/// How many of its first operands a rewrite will copy, and how often each is then written.
+fn first_operands_and_copies(expr: &Expr) -> (usize, usize) {
+    let is_unknown =
+        |part: &Expr| Ok(part.try_as_col().is_some() || part.as_literal().is_some_and(ScalarValue::is_null));
+    match expr {
+        Expr::Between(_) => (1, 2),
+        Expr::InSubquery(_) | Expr::SetComparison(_) => (1, 3),
+        Expr::InList(it)
+            if it.list.len() <= MOST_SPELLED_OUT
+                && it.list.iter().any(|item| item.exists(is_unknown).unwrap_or(true)) =>
+        {
+            (1, it.list.len())
+        }
+        Expr::ScalarFunction(call) if ["coalesce", "nvl"].contains(&call.name()) => {
+            (call.args.len().saturating_sub(1), 2)
+        }
+        _ => (0, 1),
+    }
+}
+
+fn own_terms(expr: &Expr) -> usize {
+    1 + expr.as_literal().and_then(|it| it.try_as_str().flatten()).map_or(0, str::len) / TERM_BYTES
 }
 
 /// Those of all the items of a query's FROMs, while it is still being planned.
@@ -111,7 +213,7 @@ fn sizes(plan: &LogicalPlan, terms: &Cell<usize>) -> Result<Vec<Size>> {
     let counted = |expr: &Expr| {
         let size = of(expr)?;
         terms.set(terms.get().saturating_add(size.terms));
-        if terms.get() > MOST_TERMS { Err(too_large().into()) } else { Ok(size) }
+        if terms.get() > most_terms() { Err(too_large().into()) } else { Ok(size) }
     };
     // Only the first use of a column is no copy.
     let mut passed = HashSet::new();
@@ -151,12 +253,8 @@ fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<Size>)]) -> Result<Size> {
     if let Some(size) = expr.try_as_col().and_then(held) {
         return Ok(size);
     }
-    let text_bytes = expr.as_literal().and_then(|it| it.try_as_str().flatten()).map_or(0, str::len);
-    let mut size = Size {
-        operators: usize::from(expr.as_literal().is_none()),
-        depth: 1,
-        terms: 1 + text_bytes / TERM_BYTES,
-    };
+    let mut size =
+        Size { operators: usize::from(expr.as_literal().is_none()), depth: 1, terms: own_terms(expr) };
     expr.apply_children(|operand| {
         let operand = within(operand, inputs)?;
         size = Size {

@@ -1,6 +1,8 @@
 //! Moves each condition as near to its table as it may go, one step at a time.
 //!
 //! Conditions keep their order, since one may guard the next, and none is ever merged with another or left out.
+//! A move can multiply a condition: by the branches of a union, the keys of a join, or what its columns stand for. Once the
+//! plan may grow no more, conditions stay where they are.
 
 use std::sync::Arc;
 
@@ -14,16 +16,26 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, Oper
 use itertools::Itertools;
 
 use super::Reference;
+use super::bulk::{self, Allowance};
 use super::simplify::is_comparison;
 
-pub fn push_down(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+/// The least that a new condition costs. Each makes a chain of ANDs one level deeper.
+const TERMS_A_CONDITION: usize = 128;
+
+pub fn push_down(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut allowance = Allowance::of(&plan);
+    plan.transform_down_with_subqueries(|step| one_step(step, &mut allowance).map(Transformed::yes)).data()
+}
+
+fn one_step(mut plan: LogicalPlan, allowance: &mut Allowance) -> Result<LogicalPlan> {
+    ballpark_memory::carry_on()?;
     let mut conditions = Vec::new();
     while let LogicalPlan::Filter(filter) = plan {
         conditions.splice(..0, split_conjunction_owned(filter.predicate));
         plan = Arc::unwrap_or_clone(filter.input);
     }
     match plan {
-        LogicalPlan::Join(join) => into_join(join, conditions),
+        LogicalPlan::Join(join) => into_join(join, conditions, allowance),
         LogicalPlan::TableScan(mut scan) if Reference::of(&scan).is_some() && scan.fetch.is_none() => {
             // They only rule out segments there, so the filter stays.
             let known = conditions.iter().filter(|it| may_move(it) && subqueries(it).is_empty());
@@ -31,7 +43,7 @@ pub fn push_down(mut plan: LogicalPlan) -> Result<LogicalPlan> {
             filtered(LogicalPlan::TableScan(scan), conditions)
         }
         _ if conditions.is_empty() => Ok(plan),
-        _ => through(plan, conditions),
+        _ => through(plan, conditions, allowance),
     }
 }
 
@@ -73,17 +85,29 @@ pub fn outer_columns(expr: &Expr) -> Vec<&Column> {
 }
 
 /// For any step but a join. A condition passes only if it can be put to all of the step's inputs.
-fn through(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+fn through(plan: LogicalPlan, conditions: Vec<Expr>, allowance: &mut Allowance) -> Result<LogicalPlan> {
     let sources = plan.inputs().into_iter().map(|input| sources(&plan, input)).collect::<Option<Vec<_>>>();
     let Some(sources) = sources.filter(|it| !it.is_empty()) else { return filtered(plan, conditions) };
     let (mut below, mut kept) = (vec![Vec::new(); sources.len()], Vec::new());
-    for condition in conditions {
-        let each = sources.iter().map(|sources| rewritten(&condition, plan.schema(), sources));
-        match each.collect::<Option<Vec<_>>>() {
-            Some(each) => below.iter_mut().zip(each).for_each(|(below, it)| below.push(it)),
-            None => kept.push(condition),
+    let (schema, mut conditions) = (plan.schema(), conditions.into_iter());
+    for condition in conditions.by_ref() {
+        if !sources.iter().all(|sources| passes(&condition, schema, sources)) {
+            kept.push(condition);
+            continue;
+        }
+        let terms = sources.iter().map(|sources| {
+            bulk::terms_with(&condition, &|part| source(part.try_as_col()?, schema, sources).map(bulk::terms))
+        });
+        if !allowance.spend(terms.fold(0, usize::saturating_add).saturating_sub(bulk::terms(&condition))) {
+            kept.push(condition);
+            break;
+        }
+        for (below, sources) in below.iter_mut().zip(&sources) {
+            below.push(rewritten(&condition, schema, sources)?);
         }
     }
+    // The one that was too large may guard these.
+    kept.extend(conditions);
     let mut below = below.into_iter();
     let plan =
         plan.map_children(|input| filtered(input, below.next().unwrap_or_default()).map(Transformed::yes));
@@ -114,20 +138,25 @@ fn sources(step: &LogicalPlan, input: &LogicalPlan) -> Option<Vec<Option<Expr>>>
     }
 }
 
-fn rewritten(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> Option<Expr> {
-    let source = |column: &Column| sources.get(schema.maybe_index_of_column(column)?)?.as_ref();
+fn source<'a>(column: &Column, schema: &DFSchema, sources: &'a [Option<Expr>]) -> Option<&'a Expr> {
+    sources.get(schema.maybe_index_of_column(column)?)?.as_ref()
+}
+
+fn passes(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> bool {
     let is_free = |expr: &Expr| may_move(expr) && outer_columns(expr).is_empty();
-    if !is_free(condition) || !condition.column_refs().into_iter().all(|it| source(it).is_some_and(is_free)) {
-        return None;
-    }
-    let replace = |node: Expr| match node.try_as_col().and_then(source) {
+    is_free(condition)
+        && condition.column_refs().into_iter().all(|it| source(it, schema, sources).is_some_and(is_free))
+}
+
+fn rewritten(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> Result<Expr> {
+    let replace = |node: Expr| match node.try_as_col().and_then(|it| source(it, schema, sources)) {
         Some(source) => Ok(Transformed::yes(source.clone())),
         None => Ok(Transformed::no(node)),
     };
-    condition.clone().transform_up(replace).data().ok()
+    condition.clone().transform_up(replace).data()
 }
 
-fn into_join(mut join: Join, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+fn into_join(mut join: Join, conditions: Vec<Expr>, allowance: &mut Allowance) -> Result<LogicalPlan> {
     use JoinType::*;
     // Which sides may lose the rows that fail a condition of the WHERE, and which those that fail one of the ON.
     let (for_where, for_on) = match join.join_type {
@@ -153,7 +182,8 @@ fn into_join(mut join: Join, conditions: Vec<Expr>) -> Result<LogicalPlan> {
             continue;
         }
         for side in &mut open {
-            below[side].extend(implied(&condition, &|part| is_plain(part) && reads_only(side, part)));
+            let implied = implied(&condition, &|part| is_plain(part) && reads_only(side, part));
+            below[side].extend(implied.filter(|it| allowance.spend(bulk::terms(it))));
         }
         let is_between = match join.join_type {
             Inner => subqueries(&condition).is_empty() && (is_on || may_move(&condition)),
@@ -169,7 +199,8 @@ fn into_join(mut join: Join, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         let keys = join.on.iter().map(|(a, b)| (a, b)).chain(stated).flat_map(|(a, b)| [(a, b), (b, a)]);
         for (from, to) in keys.filter(|(a, b)| a.try_as_col().is_some() && b.try_as_col().is_some()) {
             for side in (0..2).filter(|&side| for_on[side] && reads_only(side, to)) {
-                let carried = below[1 - side].iter().filter_map(|it| carried(it, from, to)).collect_vec();
+                let carried = below[1 - side].iter().filter_map(|it| carried(it, from, to, allowance));
+                let carried = carried.collect_vec();
                 below[side].extend(carried);
             }
         }
@@ -202,13 +233,17 @@ fn implied(condition: &Expr, wanted: &dyn Fn(&Expr) -> bool) -> Option<Expr> {
 }
 
 /// What a plain condition on one key says of its partner's.
-fn carried(condition: &Expr, from: &Expr, to: &Expr) -> Option<Expr> {
-    let mut carried = is_plain(condition).then(|| condition.clone())?;
-    let (Expr::BinaryExpr(BinaryExpr { left: key, .. }) | Expr::InList(InList { expr: key, .. })) =
-        &mut carried
+fn carried(condition: &Expr, from: &Expr, to: &Expr, allowance: &mut Allowance) -> Option<Expr> {
+    let (Expr::BinaryExpr(BinaryExpr { left: key, .. }) | Expr::InList(InList { expr: key, .. })) = condition
     else {
         return None;
     };
-    (**key == *from).then(|| **key = to.clone())?;
-    Some(carried)
+    if **key != *from
+        || !is_plain(condition)
+        || !allowance.spend(bulk::terms(condition).max(TERMS_A_CONDITION))
+    {
+        return None;
+    }
+    let partner = |part: Expr| Ok(Transformed::yes(if part == *from { to.clone() } else { part }));
+    condition.clone().map_children(partner).data().ok()
 }

@@ -63,7 +63,7 @@ pub fn all() -> Optimizer {
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),
-        Arc::new(Rule("push_down_filters", Some(ApplyOrder::TopDown), |plan, _| filters::push_down(plan))),
+        Arc::new(Rule("push_down_filters", None, |plan, _| filters::push_down(plan))),
         // A subquery in an ON has only now become a filter.
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(NullKeys),

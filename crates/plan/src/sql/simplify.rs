@@ -19,7 +19,11 @@ use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
+use super::bulk;
 use crate::dialect::mend_floats;
+
+/// A range names its time twice, and that may hold another comparison of a year.
+const MOST_TERMS_OF_A_TIME: usize = 16;
 
 /// These stand for a CASE, a cast or a constant, and cannot be called.
 const SHORTHANDS: [&str; 10] = [
@@ -139,7 +143,11 @@ impl Simplifier {
     /// A comparison of a year as one of its times, which can rule out segments.
     fn as_range(&self, part: &Expr, op: Operator, year: &Expr) -> Result<Option<Expr>> {
         let range = match part {
-            Expr::ScalarFunction(call) if call.name() == "date_part" && !part.is_volatile() => {
+            Expr::ScalarFunction(call)
+                if call.name() == "date_part"
+                    && !part.is_volatile()
+                    && bulk::terms(part) <= MOST_TERMS_OF_A_TIME =>
+            {
                 call.func.preimage(&call.args, year, &self.0)?
             }
             _ => PreimageResult::None,
