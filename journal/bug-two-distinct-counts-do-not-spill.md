@@ -1,12 +1,17 @@
-# Two counts of distinct values do not spill
+# Two counts of distinct values did not spill
 
-**How it showed.** `SELECT COUNT(DISTINCT s), COUNT(DISTINCT h)` of 1.5 million rows ends with `out_of_memory` at `--exact-memory=32`, with estimates or without.
-The count of `s` alone takes under a second. `255d56e` does the same.
+**How it showed.** `SELECT COUNT(DISTINCT s), COUNT(DISTINCT h)` of 1.5 million rows ended with `out_of_memory` at `--exact-memory=32`, with estimates or without.
+The count of `s` alone takes under a second.
 
 **Found by.** A tester of SQL.
 
-**Cause.** The error names an aggregate with no groups, which holds its sets of values whole.
+**Cause.** DataFusion holds a group's distinct values in one set, which cannot spill. It turns them into keys of a grouping only if all are of one expression, and no plain count stands beside them.
 
-**Fix.** None has been tried. It is open.
+**Fix.** An attempt that follows a shortage gives each such expression a grouping set of its own (`physical/tallies.rs`). Counts, sums, averages, extremes, `BOOL_AND` and `BOOL_OR` may stand beside them.
+Beside any other aggregate, such as `MEDIAN`, or under `ROLLUP`, they are still held whole.
 
-**Test.** `test_two_counts_of_distinct_values_*` in tests/defects/test_remnants.py is expected to fail.
+**Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`.
+
+**Cost.** None for a query that fits at its first attempt. A later one groups each row once for each distinct expression.
+
+**Who tried to break it.** Nobody yet.

@@ -16,6 +16,7 @@ mod leaf;
 mod opaque;
 mod session;
 mod sink;
+mod tallies;
 mod windows;
 
 pub use self::batches::{Batches, BatchesExec};

@@ -44,6 +44,7 @@ use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
 use super::sink::SinkExec;
+use super::tallies::with_distinct_keys;
 use super::windows::{ignores_nulls, with_copied_texts};
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
@@ -76,7 +77,7 @@ const FRUGAL_STREAMS: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
     Quick,
-    /// Slower, but every join and sort can spill, batches are smaller, streams are fewer, and windows keep less.
+    /// Slower, but every join, sort and count of distinct values can spill, batches are smaller, streams are fewer, and windows keep less.
     Frugal,
     /// The same, but what cannot always spill does not share its budget. Its share would depend on what else runs at the time.
     Unshared,
@@ -225,9 +226,11 @@ impl Planner {
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
-        let mut logical = stoppable(with_small_sets(plan.clone())?)?;
-        if self.setting.manner != Manner::Quick {
-            logical = with_copied_texts(logical)?;
+        let is_frugal = self.setting.manner != Manner::Quick;
+        let logical = if is_frugal { with_distinct_keys(plan.clone())? } else { plan.clone() };
+        let mut logical = stoppable(with_small_sets(logical)?)?;
+        if is_frugal {
+            logical = with_copied_texts(logical, self.batch_rows())?;
         }
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barriers)]);
         let mut physical = planner.create_physical_plan(&logical, &session).await?;

@@ -1,23 +1,29 @@
-//! Keeps a window from holding all the texts that have passed through it.
+//! Keeps a window, or a sort under a LIMIT, from holding all the texts that have passed through it.
 //!
 //! A window that streams keeps only the rows of its frame, and appends each batch to them. But a column of views keeps
 //! every buffer that was ever appended to it, and a buffer that came over the network is a whole batch. So a frugal attempt
-//! gives such a window copies of its texts.
+//! gives such a window copies of its texts. The same holds for a sort that keeps only its first rows.
+
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Window, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Sort, Window, WindowFunctionDefinition, cast};
 use itertools::Itertools;
 
 /// These see their whole partition at once, whatever their frame.
 const OF_WHOLE_PARTITIONS: [&str; 3] = ["ntile", "percent_rank", "cume_dist"];
 
-pub fn with_copied_texts(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// A sort of over `most_kept` rows spills them, and needs no copies.
+pub fn with_copied_texts(plan: LogicalPlan, most_kept: usize) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|step| match step {
         LogicalPlan::Window(window) if streams(&window) => over_copies(window).map(Transformed::yes),
+        LogicalPlan::Sort(sort) if sort.fetch.is_some_and(|rows| rows <= most_kept) => {
+            first_of_copies(sort).map(Transformed::yes)
+        }
         other => Ok(Transformed::no(other)),
     })
     .data()
@@ -50,17 +56,31 @@ fn streams(window: &Window) -> bool {
     })
 }
 
-fn over_copies(Window { input, window_expr, schema }: Window) -> Result<LogicalPlan> {
-    let is_view = |column: &Column| {
-        input.schema().field_from_column(column).is_ok_and(|it| *it.data_type() == DataType::Utf8View)
-    };
-    let with_texts_as = |of: DataType, columns: &DFSchema, rows| {
-        let columns = columns.columns().into_iter().map(|column| match is_view(&column) {
-            true => cast(column.clone().into(), of.clone()).alias_qualified(column.relation, column.name),
-            false => column.into(),
-        });
-        Projection::try_new(columns.collect(), rows).map(LogicalPlan::Projection)
-    };
+fn is_view(column: &Column, given: &DFSchema) -> bool {
+    given.field_from_column(column).is_ok_and(|it| *it.data_type() == DataType::Utf8View)
+}
+
+/// The rows, with those columns cast that are views in what was `given`.
+fn with_texts_as(of: DataType, given: &DFSchema, rows: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+    let columns = rows.schema().columns().into_iter().map(|column| match is_view(&column, given) {
+        true => cast(column.clone().into(), of.clone()).alias_qualified(column.relation, column.name),
+        false => column.into(),
+    });
+    Projection::try_new(columns.collect(), rows).map(LogicalPlan::Projection)
+}
+
+/// Its keys of text are columns, since the others have been computed ahead.
+fn first_of_copies(sort: Sort) -> Result<LogicalPlan> {
+    let given = sort.input.schema().clone();
+    if !given.columns().iter().any(|column| is_view(column, &given)) {
+        return Ok(LogicalPlan::Sort(sort));
+    }
+    let input = with_texts_as(DataType::LargeUtf8, &given, sort.input)?.into();
+    with_texts_as(DataType::Utf8View, &given, LogicalPlan::Sort(Sort { input, ..sort }).into())
+}
+
+fn over_copies(Window { input, window_expr, .. }: Window) -> Result<LogicalPlan> {
+    let is_view = |column: &Column| is_view(column, input.schema());
     let as_views = |expr: &mut Expr| -> Result<()> {
         let view = |part: Expr| match part.try_as_col().is_some_and(is_view) {
             true => Ok(Transformed::yes(cast(part, DataType::Utf8View))),
@@ -87,5 +107,5 @@ fn over_copies(Window { input, window_expr, schema }: Window) -> Result<LogicalP
     };
     let copies = with_texts_as(DataType::LargeUtf8, input.schema(), input.clone())?;
     let window = Window::try_new(window_expr.into_iter().map(adapted).try_collect()?, copies.into())?;
-    with_texts_as(DataType::Utf8View, &schema, LogicalPlan::Window(window).into())
+    with_texts_as(DataType::Utf8View, input.schema(), LogicalPlan::Window(window).into())
 }
