@@ -1,4 +1,4 @@
-# One reader's cursors took a coordinator's memory (in part open)
+# One reader's cursors took a coordinator's memory
 
 **How it showed.** 100 connections with 16 cursors of 1 MB each took a coordinator of 512 MiB to 1.9 GiB, and an admin's sort was refused for want of memory.
 
@@ -8,9 +8,9 @@
 
 **Fix.** The door counts the rows that each user's cursors and suspended portals keep in memory. Past an eighth of the memory they get no more. A portal that has given all its rows lets go of them.
 
-**What is left.** An answer that is being sent, to a client that has stopped reading, is not counted. The same refusal there would also meet a dashboard that reads promptly, and there was no time to tell the two apart.
+[Answers that are not read](bug-unread-answers-take-memory.md) were the same, and are counted too.
 
-**Test.** `test_one_readers_cursors_*` in `tests/defects/test_sharing.py`. `test_answers_that_one_reader_leaves_unread_*` there is expected to fail.
+**Test.** `test_one_readers_cursors_*` in `tests/defects/test_sharing.py`.
 
 **Cost.** Such a user is refused as `overloaded` until they fetch or close some.
 

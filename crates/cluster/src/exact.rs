@@ -6,7 +6,8 @@ use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
 pub use ballpark_exact::{
-    Asker, ExactLimits, Hosted, Lanes, Progress, TOO_LARGE_TO_SPILL, execute_here, routes, run, trusted_rules,
+    Asker, ExactLimits, Hosted, Lanes, Progress, Room, TOO_LARGE_TO_SPILL, execute_here, routes, run,
+    trusted_rules,
 };
 use ballpark_exact::{Cluster, Holder, Sink};
 use ballpark_storage::{Segment, SegmentId};

@@ -25,11 +25,11 @@ pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_byte
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;
-pub use exact::{ExactLimits, execute_here, trusted_rules};
+pub use exact::{ExactLimits, Room, execute_here, trusted_rules};
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
-pub use query::{QueryRequest, RunningQuery, State, Update};
+pub use query::{QueryRequest, RunningQuery, State, Unread, Update};
 pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus, ViewsToRestore};
 pub use witness::has_marks;
 pub use worker::{WorkerNode, WorkerOptions};

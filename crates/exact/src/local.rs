@@ -1,7 +1,12 @@
 //! Work for a client that reads no stored rows, and so stays on its coordinator. It too takes a turn and a sandbox,
 //! so that it is on no thread that serves the network, and stops when nobody waits for it.
 
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionState};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -9,13 +14,32 @@ use datafusion::physical_plan::execute_stream;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::node::{Asker, Sandbox};
+use crate::answer;
+use crate::node::{Asker, Sandbox, Spill};
 use crate::physical::{YieldAfterJoins, stoppable, with_small_sets};
 use crate::query::{Crowding, Lane, Lanes};
 
+/// The memory and the disk that such work may use.
+pub struct Room {
+    pub environment: Arc<RuntimeEnv>,
+    disk: Spill,
+}
+
+impl Room {
+    /// As the answer of any exact query, which lies on the disk if it is large.
+    pub async fn gather(
+        &self,
+        rows: SendableRecordBatchStream,
+        schema: SchemaRef,
+        batch_rows: usize,
+    ) -> Result<RecordBatch> {
+        answer::whole(answer::conformed(rows, schema.clone(), batch_rows), schema, &self.disk).await
+    }
+}
+
 impl Lanes {
     /// Runs a query of rows that are at hand. Dropping this cancels it.
-    pub async fn compute<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
+    pub async fn compute<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn(Room) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
@@ -27,19 +51,20 @@ impl Lanes {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.listings.run(asker, work).await
+        self.listings.run(asker, |_| work()).await
     }
 }
 
 impl Lane {
-    async fn run<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
+    async fn run<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn(Room) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let (_turn, mut crowding) = (self.turns.take(asker).await, Crowding::default());
         loop {
             let sandbox = Sandbox::open(self.allowance.clone(), asker, crowding.is_felt()).await?;
-            let ended = AbortOnDropHandle::new(sandbox.handle.spawn(work())).await;
+            let room = Room { environment: sandbox.environment.clone(), disk: sandbox.spill.clone() };
+            let ended = AbortOnDropHandle::new(sandbox.handle.spawn(work(room))).await;
             match sandbox.soundness().verdict().await {
                 Ok(()) => return ended.map_err(Error::bug)?,
                 Err(error) => crowding.bear(error)?,

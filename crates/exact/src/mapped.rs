@@ -100,6 +100,12 @@ pub fn unmapped_bytes(rows: &RecordBatch) -> usize {
     rows.columns().iter().filter(|it| !is_mapped(it)).map(|it| it.get_buffer_memory_size()).sum()
 }
 
+/// What the rows take while a client is sent them: their own memory, and a piece both as it is and as it is written.
+pub fn bytes_to_send(rows: &RecordBatch) -> usize {
+    let held = unmapped_bytes(rows);
+    held + 2 * if rows.columns().iter().any(is_mapped) { PIECE_BYTES } else { held.min(PIECE_BYTES) }
+}
+
 /// The same values, in memory.
 pub fn checked(array: &ArrayRef) -> Result<ArrayRef> {
     if !is_mapped(array) {
@@ -154,11 +160,12 @@ pub fn checked_rows(rows: &RecordBatch) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new_with_options(rows.schema(), columns, &options)?)
 }
 
-/// The rows in ranges of at most so many, each of which is small enough to be checked.
+/// The rows in ranges of at most so many, each of which is small enough to be checked, or written out.
 pub fn ranges_to_check(rows: &RecordBatch, most_rows: usize) -> impl Iterator<Item = Range<usize>> + use<> {
     let mapped = || rows.columns().iter().filter(|column| is_mapped(column));
     let texts: Vec<_> = mapped().filter_map(|it| Some(it.as_string_view_opt()?.views().clone())).collect();
     let (fixed_bytes, count, mut start) = (size_of::<u64>() * mapped().count(), rows.num_rows(), 0_usize);
+    let in_memory: Vec<_> = rows.columns().iter().filter(|it| !is_mapped(it)).cloned().collect();
     std::iter::from_fn(move || {
         // A damaged length only moves the end of a range.
         let mut bytes = 0;
@@ -169,6 +176,9 @@ pub fn ranges_to_check(rows: &RecordBatch, most_rows: usize) -> impl Iterator<It
         };
         let most = start..count.min(start.saturating_add(most_rows));
         let taken = if fixed_bytes == 0 { most.len() } else { most.take_while(has_room).count() };
+        let slices: Vec<_> = in_memory.iter().map(|column| column.slice(start, taken)).collect();
+        let taken =
+            if slices.is_empty() { taken } else { ballpark_memory::rows_within(&slices, PIECE_BYTES).0 };
         start += taken;
         (taken > 0).then_some(start - taken..start)
     })

@@ -149,7 +149,8 @@ impl FlightSqlService for Flight {
             return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
         }
         let whole = self.run(&sql, request.map(drop)).await?;
-        Ok(send(whole.rows, whole.notice.unwrap_or_default()))
+        let (schema, notice) = (whole.rows.schema(), whole.notice.clone().unwrap_or_default());
+        Ok(send(&schema, whole.into_pieces(), notice))
     }
 
     async fn do_put_statement_update(
@@ -226,7 +227,7 @@ impl FlightSqlService for Flight {
     async fn do_get_catalogs(&self, command: sql::CommandGetCatalogs, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
         listing.append(CATALOG);
-        Ok(send(listing.build()?, String::new()))
+        Ok(list(listing.build()?))
     }
 
     async fn get_flight_info_schemas(&self, command: sql::CommandGetDbSchemas, request: Asked) -> Info {
@@ -236,7 +237,7 @@ impl FlightSqlService for Flight {
     async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
         listing.append(CATALOG, SCHEMA);
-        Ok(send(listing.build()?, String::new()))
+        Ok(list(listing.build()?))
     }
 
     async fn get_flight_info_tables(&self, command: sql::CommandGetTables, request: Asked) -> Info {
@@ -257,7 +258,7 @@ impl FlightSqlService for Flight {
                 &Schema::new(fields.collect::<Vec<_>>()),
             )?;
         }
-        Ok(send(listing.build()?, String::new()))
+        Ok(list(listing.build()?))
     }
 
     async fn get_flight_info_sql_info(&self, command: sql::CommandGetSqlInfo, request: Asked) -> Info {
@@ -265,7 +266,7 @@ impl FlightSqlService for Flight {
     }
 
     async fn do_get_sql_info(&self, command: sql::CommandGetSqlInfo, _: Request<Ticket>) -> Rows {
-        Ok(send(command.into_builder(&server_facts()).build()?, String::new()))
+        Ok(list(command.into_builder(&server_facts()).build()?))
     }
 
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
@@ -340,11 +341,19 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
     Ok(text::literal(text.as_deref(), sql_type.as_deref()))
 }
 
+fn list(rows: RecordBatch) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
+    send(&rows.schema(), pieces(rows), String::new())
+}
+
 /// The notice travels as the application metadata of the first message.
-fn send(rows: RecordBatch, notice: String) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
+fn send(
+    schema: &Schema,
+    pieces: impl Iterator<Item = Result<RecordBatch, Error>> + Send + 'static,
+    notice: String,
+) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
     let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into());
-    let encoder = encoder.with_schema(widely_known_columns(rows.schema_ref()));
-    let pieces = pieces(rows).map(|piece| piece.map_err(|error| status(error).into()));
+    let encoder = encoder.with_schema(widely_known_columns(schema));
+    let pieces = pieces.map(|piece| piece.map_err(|error| status(error).into()));
     Response::new(encoder.build(futures::stream::iter(pieces)).map_err(Status::from).boxed())
 }
 

@@ -12,7 +12,7 @@ use std::time::Instant;
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
-use ballpark_cluster::{Caller, QueryRequest, State, Update, checked, checked_pieces};
+use ballpark_cluster::{Caller, QueryRequest, State, Unread, Update, checked, checked_pieces};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
@@ -29,6 +29,8 @@ pub struct Whole {
     pub notice: Option<String>,
     /// For a statement that changes rows, how many.
     pub changed: Option<u64>,
+    /// To be kept until the rows have been sent.
+    pub unread: Arc<Unread>,
 }
 
 impl Gateway {
@@ -99,19 +101,20 @@ impl Gateway {
                 return Ok(of_a_change(&last));
             }
             let rows = table(&last, estimated, precision)?;
-            return Ok(Whole { rows, notice: notice(&last, precision), changed: None });
+            return Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread });
         };
         let precision = Precision { bounds: true, ..precision };
         let began = Instant::now();
         let last = self.last_update(&subquery, precision, caller, earshot.clone()).await?;
         let rows = table(&last, &last.estimated, precision)?;
-        let run = || wrapper::run(plan.clone(), rows.clone());
+        let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
         let rows = self
             .coordinator
             .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
             .await?;
         let rows = cast_to(columns(&plan.schema, &[], precision), rows.columns(), rows.num_rows())?;
-        Ok(Whole { rows, notice: notice(&last, precision), changed: None })
+        last.unread.hold(&rows)?;
+        Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread })
     }
 
     /// The SQL's wrapper and its plan, if it names a subquery's bounds and so has no plan as it stands.
@@ -218,6 +221,16 @@ fn cast_to(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<Record
     cast_all(Schema::new(fields.collect::<Vec<_>>()).into(), arrays, rows)
 }
 
+impl Whole {
+    /// The rows stay counted for as long as these are kept.
+    pub fn into_pieces(self) -> impl Iterator<Item = Result<RecordBatch>> {
+        let Self { rows, unread, .. } = self;
+        pieces(rows).inspect(move |_| {
+            let _counted = &unread;
+        })
+    }
+}
+
 /// The rows a few at a time, in types that every client knows. There is always a first piece.
 pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     const ROWS_AT_A_TIME: usize = 4096;
@@ -290,7 +303,12 @@ fn of_a_change(last: &Update) -> Whole {
     let mut lines = lines_of(last);
     let changed = lines.next().and_then(|result| result.rsplit(' ').nth(1)?.parse().ok());
     let notice = Some(lines.collect::<Vec<_>>().join("; ")).filter(|warnings| !warnings.is_empty());
-    Whole { rows: RecordBatch::new_empty(Schema::empty().into()), notice, changed }
+    Whole {
+        rows: RecordBatch::new_empty(Schema::empty().into()),
+        notice,
+        changed,
+        unread: last.unread.clone(),
+    }
 }
 
 fn notice(last: &Update, precision: Precision) -> Option<String> {

@@ -10,18 +10,16 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_cluster::{checked_pieces, execute_here, trusted_rules};
+use ballpark_cluster::{Room, checked_pieces, execute_here, trusted_rules};
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::datasource::provider_as_source;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -35,9 +33,8 @@ use crate::text;
 const TABLE: &str = "ballpark_estimates";
 /// Each is planned to see whether it is the one.
 const MOST_CANDIDATES: usize = 8;
-/// For the wrapper's operators, and again for its result.
-const MAX_MEMORY: usize = 256 << 20;
-const BATCH_BYTES: usize = 4 << 20;
+/// A sort that has spilled must hold several batches to merge them.
+const BATCH_BYTES: usize = 1 << 20;
 
 pub struct Wrapper {
     pub subquery: String,
@@ -121,7 +118,7 @@ impl Wrapper {
         };
         let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
         let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
-        // These could multiply rows, and nothing here can spill them.
+        // These could multiply rows.
         let (mut multiplies, mut is_shared) = (false, false);
         plan.logical.apply_with_subqueries(|node| {
             multiplies |= matches!(node, LogicalPlan::Join(_) | LogicalPlan::RecursiveQuery(_));
@@ -149,13 +146,23 @@ impl PartitionStream for Subquery {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let pieces = futures::stream::iter(checked_pieces(self.rows.clone(), self.batch_rows));
+        let pieces = checked_pieces(self.rows.clone(), self.batch_rows).map(|piece| by_itself(&piece?));
+        let pieces = futures::stream::iter(pieces);
         Box::pin(RecordBatchStreamAdapter::new(self.rows.schema(), pieces.err_into()))
     }
 }
 
+/// DataFusion takes a slice to be as large as all that it was cut from.
+fn by_itself(piece: &RecordBatch) -> Result<RecordBatch> {
+    let copies =
+        take_arrays(piece.columns(), &UInt32Array::from_iter_values(0..piece.num_rows() as u32), None)?;
+    let options = RecordBatchOptions::new().with_row_count(Some(piece.num_rows()));
+    let columns = copies.iter().map(ballpark_memory::compact).collect();
+    Ok(RecordBatch::try_new_with_options(piece.schema(), columns, &options)?)
+}
+
 /// It may compute for long, so it must be given to the coordinator to run.
-pub async fn run(plan: ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
+pub async fn run(plan: ExactPlan, rows: RecordBatch, room: Room) -> Result<RecordBatch> {
     let batch_rows = (BATCH_BYTES / plan.row_bytes.max(1)).clamp(1, 8192);
     let table = StreamingTable::try_new(rows.schema(), vec![Arc::new(Subquery { rows, batch_rows })])?;
     let source = provider_as_source(Arc::new(table));
@@ -171,23 +178,13 @@ pub async fn run(plan: ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
     let mut config = SessionConfig::new().with_target_partitions(1).with_batch_size(batch_rows);
     // As on the exact-only path, and for the same fault in DataFusion.
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
-    let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-    let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
+    // Every sort is one that can spill, even under a LIMIT.
     let session = SessionStateBuilder::new()
         .with_default_features()
         .with_config(config)
-        .with_runtime_env(runtime.build_arc()?)
-        .with_physical_optimizer_rules(trusted_rules(usize::MAX))
+        .with_runtime_env(room.environment.clone())
+        .with_physical_optimizer_rules(trusted_rules(0))
         .build();
 
-    let (mut stream, mut batches, mut bytes) = (execute_here(&session, logical.data).await?, Vec::new(), 0);
-    while let Some(batch) = stream.try_next().await? {
-        let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-        bytes += sizes.sum::<Result<usize, _>>()?;
-        if bytes > MAX_MEMORY {
-            return Err(Error::user("too_large", "too much is selected from this subquery; add a LIMIT"));
-        }
-        batches.push(batch);
-    }
-    Ok(concat_batches(&stream.schema(), &batches)?)
+    room.gather(execute_here(&session, logical.data).await?, plan.schema, batch_rows).await
 }

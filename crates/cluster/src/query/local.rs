@@ -7,7 +7,7 @@ use ballpark_error::{Error, Result};
 
 use super::Update;
 use super::run::{overdue, until};
-use crate::exact::Asker;
+use crate::exact::{Asker, Room};
 use crate::fairness::Share;
 use crate::pool::Priority;
 use crate::{Caller, Coordinator};
@@ -21,7 +21,7 @@ impl Coordinator {
         (sql, ended): (&str, &Update),
         age: Duration,
         has_client: impl Fn() -> bool,
-        work: impl Fn() -> F,
+        work: impl Fn(Room) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,

@@ -30,6 +30,7 @@ mod sharing;
 mod statement;
 mod steer;
 mod throttle;
+mod unread;
 mod update;
 mod waiting;
 mod write;
@@ -37,6 +38,7 @@ mod write;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use arrow::array::RecordBatch;
 use ballpark_catalog::{Setting, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
@@ -60,6 +62,7 @@ use self::run::Run;
 pub(crate) use self::run::until;
 use self::sharing::SharedScans;
 use self::statement::{Query, Reading};
+pub use self::unread::Unread;
 use self::update::Technique;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::fairness::Share;
@@ -76,6 +79,7 @@ pub(crate) struct Queries {
     registry: Arc<Registry>,
     throttle: throttle::Throttle,
     undelivered: Undelivered,
+    unread: Arc<unread::Ledger>,
     nonces: Arc<nonces::Nonces>,
     metrics: Metrics,
     ended_shuffles: Ended,
@@ -98,6 +102,7 @@ impl Queries {
             registry: Arc::default(),
             throttle: throttle::Throttle::new(),
             undelivered: Undelivered::default(),
+            unread: Arc::default(),
             nonces: Arc::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
@@ -133,6 +138,16 @@ impl Coordinator {
             Ok((ticket, admitted))
         };
         admit().inspect_err(|_| metrics.refused())
+    }
+
+    /// For an answer that is about to be made. It fails if the caller has left too many unread.
+    pub fn unread(&self, caller: &Caller) -> Result<Arc<Unread>> {
+        self.queries.unread.open(&caller.name).inspect_err(|_| self.queries.metrics.refused())
+    }
+
+    /// For rows that were made earlier, and are being sent now.
+    pub fn unread_rows(&self, caller: &Caller, rows: &RecordBatch) -> Arc<Unread> {
+        self.queries.unread.count(&caller.name, ballpark_exact::bytes_to_send(rows))
     }
 
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
@@ -180,6 +195,7 @@ impl Coordinator {
         }
         let open = |token: &String| Bookmark::open(token, &self.catalog.secret(), &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
+        let unread = self.unread(caller)?;
         let (ticket, admitted) = self.admit_query(caller, resumed.as_ref())?;
         let _arriving = self.queries.planner.arrive();
 
@@ -214,7 +230,7 @@ impl Coordinator {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
         let (publisher, feed) =
-            Publisher::new(bookmark, self.catalog.secret(), &query, &request, ticket, began);
+            Publisher::new(bookmark, self.catalog.secret(), &query, &request, ticket, unread, began);
         let interest = helm.interest.clone();
         let mut run = Run {
             coordinator: self.clone(),

@@ -90,6 +90,7 @@ impl Run {
             &query,
             &request,
             ticket,
+            super::Unread::uncounted(),
             Instant::now(),
         );
         let run = Self {

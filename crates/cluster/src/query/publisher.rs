@@ -4,18 +4,21 @@
 //! nothing because each stands alone. The client's end repeats the last update when there is no news, and
 //! reports a cancel itself, so neither depends on what the query is busy with.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
+use ballpark_exact::bytes_to_send;
 use ballpark_plan::{Answer, Interest};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{broadcast, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::admission::{Class, Ticket};
@@ -25,7 +28,7 @@ use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
 use super::steer::Refocus;
-use super::{QueryRequest, State, Update};
+use super::{QueryRequest, State, Unread, Update};
 use crate::pool::Priority;
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
@@ -53,6 +56,10 @@ pub(super) struct Publisher {
     /// Rounds that are whole, and go out with the next one.
     held: Vec<Round>,
     updates: broadcast::Sender<Update>,
+    /// The answers that the client has yet to take, the latest first, and the one that it may be in the middle of.
+    backlog: VecDeque<Weak<Answer>>,
+    /// Set once its user has no room for those.
+    overload: watch::Sender<Option<Error>>,
     latest: Arc<Mutex<Update>>,
     refocus: LatestRefocus,
 }
@@ -88,6 +95,7 @@ impl Publisher {
         query: &Query,
         request: &QueryRequest,
         ticket: Ticket,
+        unread: Arc<Unread>,
         began: Instant,
     ) -> (Self, Feed) {
         let (schema, aliases) = (query.schema(), query.aliases());
@@ -103,6 +111,7 @@ impl Publisher {
             progress: None,
             unreachable: Vec::new(),
             answer: plain(RecordBatch::new_empty(schema.clone()), None),
+            unread,
             schema,
             estimated: query.estimated_columns(),
             notice: (!bookmark.route.is_empty()).then(|| REPLAYING.into()),
@@ -135,6 +144,8 @@ impl Publisher {
             shows_estimates,
             held: Vec::new(),
             updates,
+            backlog: VecDeque::new(),
+            overload: watch::Sender::new(None),
             latest,
             refocus,
         };
@@ -164,6 +175,28 @@ impl Publisher {
     pub fn has_answered(&self) -> impl Fn() -> bool + use<> {
         let latest = self.latest.clone();
         move || latest.lock().answer.groups > 0
+    }
+
+    /// Returns once the client has fallen behind, and its user has no room for the updates that wait.
+    pub fn overloaded(&self) -> impl Future<Output = Error> + use<> {
+        let mut overload = self.overload.subscribe();
+        async move {
+            match overload.wait_for(Option::is_some).await.ok().and_then(|error| error.clone()) {
+                Some(error) => error,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Unless its user has no room for the last answer.
+    pub fn afforded(&mut self, ending: Ending) -> Result<Ending> {
+        let bytes = match &ending {
+            Ending::Exact(rows) => bytes_to_send(rows),
+            Ending::Stopped => bytes_of(&self.next.answer),
+        };
+        self.next.unread.require_room(bytes).map(|()| ending).inspect_err(|_| {
+            self.next.answer = plain(RecordBatch::new_empty(self.next.schema.clone()), None);
+        })
     }
 
     pub fn bookmark(&self) -> &Bookmark {
@@ -292,7 +325,23 @@ impl Publisher {
         self.next.resume = self.bookmark.seal(&self.secret);
         self.published = Instant::now();
         *self.latest.lock() = self.next.clone();
+        self.count_unread();
         self.updates.send(self.next.clone()).ok();
+    }
+
+    /// The latest answer of a query that runs on is a part of its work, for as long as its client keeps up.
+    fn count_unread(&mut self) {
+        let (waiting, is_last) = (self.updates.len(), self.next.state.is_final());
+        self.backlog.truncate(if waiting == 0 { 0 } else { waiting + 1 });
+        self.backlog.push_front(Arc::downgrade(&self.next.answer));
+        let kept = self.backlog.iter().skip(usize::from(!is_last)).filter_map(Weak::upgrade);
+        let bytes = kept.dedup_by(Arc::ptr_eq).map(|answer| bytes_of(&answer)).sum();
+        self.next.unread.resize(bytes);
+        if waiting >= BACKLOG
+            && let Err(error) = self.next.unread.require_room(bytes)
+        {
+            self.overload.send_replace(Some(error));
+        }
     }
 
     /// All or nothing: fractions are never clamped, so a replay is silent until it has caught up.
@@ -305,6 +354,11 @@ impl Publisher {
         self.next.inputs.iter_mut().zip(fractions).for_each(|((_, shown), fraction)| *shown = *fraction);
         true
     }
+}
+
+fn bytes_of(answer: &Answer) -> usize {
+    let bounds = answer.bounds.iter().flatten().count() * answer.rows.num_rows();
+    bytes_to_send(&answer.rows) + bounds * 2 * size_of::<f64>()
 }
 
 fn plain(rows: RecordBatch, error: Option<f64>) -> Arc<Answer> {

@@ -135,11 +135,13 @@ impl Run {
         reading: &Reading,
         wanted: Wanted,
     ) -> Result<Ending> {
-        let overdue = overdue(timeout, self.urgent.age());
-        tokio::select! {
+        let (overdue, overloaded) = (overdue(timeout, self.urgent.age()), self.publisher.overloaded());
+        let ending = tokio::select! {
             ending = self.read_while(has_client, reading, wanted) => ending,
             error = overdue => Err(error),
-        }
+            error = overloaded => Err(error),
+        };
+        self.publisher.afforded(ending?)
     }
 
     /// A client that is out of reach may have cancelled, so its query is dropped. If it comes back, the query is

@@ -8,6 +8,8 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{Answer, Avoided, Interest, Largest, Source};
 use serde::{Deserialize, Serialize};
 
+use super::Unread;
+
 /// Reads from the JSON body of a query request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default)]
@@ -160,6 +162,8 @@ pub struct Update {
     pub estimated: Vec<bool>,
     /// Without rows before the first round. An update that repeats an answer shares its allocation.
     pub answer: Arc<Answer>,
+    /// To be kept for as long as any of its rows are.
+    pub unread: Arc<Unread>,
     /// Something the analyst should know, such as why there are no estimates.
     pub notice: Option<String>,
     /// Present when the state is [`State::Failed`].

@@ -34,7 +34,7 @@ use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_sql};
 use crate::precision::Precision;
 use crate::text::changes_tables;
-use crate::whole::{pieces, widely_known_columns};
+use crate::whole::widely_known_columns;
 
 const SEGMENTS_AT_ONCE: usize = 4;
 const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
@@ -116,9 +116,9 @@ pub async fn export(
         }
         Export::Sql(sql) => sql,
     };
-    let rows = gateway.whole(&sql, Precision::default(), &caller, earshot).await?.rows;
-    let schema = widely_known_columns(rows.schema_ref());
-    reply((schema, Box::new(pieces(rows))), &caller)
+    let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
+    let schema = widely_known_columns(whole.rows.schema_ref());
+    reply((schema, Box::new(whole.into_pieces())), &caller)
 }
 
 async fn rows_of(

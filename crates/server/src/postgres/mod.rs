@@ -384,13 +384,14 @@ impl Conversation {
             let count = rows.num_rows().min(wanted);
             let rest = after(rows, count);
             self.make_room_for_rows(Some(&rest))?;
+            reply.unread = reply.unread.take().map_or_else(|| self.session.count(rows), Ok).map(Some)?;
             self.send_rows(&rows.slice(0, count), &formats).await?;
             *rows = rest;
             if rows.num_rows() > 0 {
                 outcome = Out::PortalSuspended(PortalSuspended::new());
             }
         }
-        find(&mut self.portals, name)?.reply = Some(reply);
+        find(&mut self.portals, name)?.reply = Some(Reply { unread: None, ..reply });
         Ok(outcome)
     }
 
@@ -431,7 +432,7 @@ impl Conversation {
                     formats: Vec::new(),
                     described: Described::default(),
                     // Its rows are those of this moment, and not of its first FETCH.
-                    reply: Some(self.run_in_session(query, false).await?),
+                    reply: Some(Reply { unread: None, ..self.run_in_session(query, false).await? }),
                 };
                 self.make_room(portal.sql.len())?;
                 self.make_room_for_rows(portal.reply.as_ref().and_then(|reply| reply.rows.as_ref()))?;
@@ -448,10 +449,11 @@ impl Conversation {
                 let rows =
                     reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
                 let count = count.min(rows.num_rows());
-                reply.rows = Some(after(&rows, count));
+                let unread = Some(self.session.count(&rows)?);
+                (reply.rows, reply.unread) = (Some(after(&rows, count)), None);
                 self.make_room_for_rows(reply.rows.as_ref())?;
                 find(&mut self.portals, &name)?.reply = Some(reply);
-                Reply { rows: Some(rows.slice(0, count)), ..Reply::tag(&format!("FETCH {count}")) }
+                Reply { rows: Some(rows.slice(0, count)), unread, ..Reply::tag(&format!("FETCH {count}")) }
             }
             Cursor::Close { name } => {
                 self.portals.remove(&name);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_cluster::Caller;
+use ballpark_cluster::{Caller, Unread};
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -68,6 +68,8 @@ pub struct Session {
 pub struct Reply {
     pub tag: String,
     pub rows: Option<RecordBatch>,
+    /// It counts the rows until they have been sent, or a portal counts them.
+    pub unread: Option<Arc<Unread>>,
     pub notice: Option<String>,
     /// A prepared statement to forget, or `all`.
     pub forgets: Option<String>,
@@ -193,6 +195,11 @@ impl Session {
             .try_fold(self.gateway.precision(caller), |precision, (name, value)| precision.with(name, value))
     }
 
+    /// For rows that an earlier statement made, while they are sent. A fetch is never refused for them, since it frees them.
+    pub fn count(&self, rows: &RecordBatch) -> Result<Arc<Unread>> {
+        Ok(self.gateway.coordinator.unread_rows(&self.gateway.authenticate(&self.token)?, rows))
+    }
+
     /// Before rows are sent that an earlier statement made.
     pub fn require_still_welcome(&self) -> Result<()> {
         self.gateway.require_not_shut_out(&self.gateway.authenticate(&self.token)?, "FETCH")
@@ -253,7 +260,13 @@ impl Session {
             Command::Catalog => {
                 let mut audit = self.gateway.audit(&caller, "query", sql);
                 audit.entry.client = self.earshot.address();
-                Reply::rows(audit.of(self.ask_catalog(sql, &caller)).await?)
+                let asking = async {
+                    let unread = self.gateway.coordinator.unread(&caller)?;
+                    let rows = self.ask_catalog(sql, &caller).await?;
+                    unread.hold(&rows)?;
+                    Ok(Reply { unread: Some(unread), ..Reply::rows(rows) })
+                };
+                audit.of(asking).await?
             }
             Command::Planned => {
                 let whole = match text::changes_tables(sql) {
@@ -265,8 +278,8 @@ impl Session {
                     }
                 };
                 match whole {
-                    Whole { rows, notice, .. } if rows.num_columns() > 0 => {
-                        Reply { notice, ..Reply::rows(rows) }
+                    Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
+                        Reply { notice, unread: Some(unread), ..Reply::rows(rows) }
                     }
                     Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
                         "INSERT" => format!("INSERT 0 {rows}"),

@@ -28,6 +28,7 @@ use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
 /// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
 pub const SERVER_VERSION: &str = "15.0";
 const READ_AHEAD: usize = 32;
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const MAX_PASSWORD_BYTES: usize = MAX_TOKEN_BYTES + 1024;
 
 pub struct Wire {
@@ -146,7 +147,12 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.framed.flush().await
+        self.framed.flush().await?;
+        // The buffer would otherwise stay as large as the longest row.
+        if self.framed.write_buffer_mut().try_reclaim(KEPT_BUFFER_BYTES) {
+            *self.framed.write_buffer_mut() = BytesMut::new();
+        }
+        Ok(())
     }
 
     async fn read(&mut self) -> Option<In> {
