@@ -1,13 +1,14 @@
 """Fuzzes the SQL entry point of a real cluster: `fuzz_sql.py SECONDS [SEED]`.
 
 Sound queries are damaged a token at a time, nested deeply, or given absurd literals. The cluster may answer or
-refuse. A dead node, a node over the 2 GiB that it was told to keep within, a minute of silence, a 5xx or an
-`internal` error is a finding, printed with its SQL.
+refuse. A dead node, a node that was ever over the 2 GiB that it was told to keep within, a minute of silence, a 5xx or an
+`internal` error is a finding, printed with its SQL. The nodes run under a hard limit too, so that one cannot take the machine.
 """
 
 import json
 import random
 import re
+import resource
 import subprocess
 import sys
 import time
@@ -24,6 +25,8 @@ TOKEN = re.compile(r"'[^']*'|[\w.]+|[<>!=:|]+|\S")
 #: A mutation easily makes a cross product. One that goes on reporting for this long is cancelled.
 PATIENCE = 3
 MEBIBYTES = 2048
+#: It counts what is only reserved too, such as the threads' stacks.
+HARD_LIMIT = 5 << 30
 TPCH_TABLES = {"r": "region", "n": "nation", "s": "supplier", "c": "customer", "p": "part",
                "ps": "partsupp", "o": "orders", "l": "lineitem"}  # fmt: skip
 NUMBERS = ["0", "-1", "0.0", "1e308", "1e999", "1e-320", "2147483648", "9223372036854775807", "-9223372036854775808",
@@ -116,27 +119,34 @@ def outcome(cluster: LocalCluster, sql: str) -> tuple[str, str | None]:
     return last["state"], None if last["state"] == "exact" else "the stream was cut short"
 
 
+def confine(cluster: LocalCluster) -> None:
+    for node in cluster.nodes:
+        resource.prlimit(node["pid"], resource.RLIMIT_DATA, (HARD_LIMIT, HARD_LIMIT))
+
+
 def main(seconds: int, seed: int = 1) -> int:
     rng, counts, deadline = random.Random(seed), Counter(), time.monotonic() + seconds
     limits = f"--worker-flag=--memory={MEBIBYTES} --coordinator-flag=--memory={MEBIBYTES}"
     with LocalCluster(f"--workers 2 --copies 1 --partitions 4 {limits}") as cluster:
+        confine(cluster)
         corpus = [TOKEN.findall(sql) for sql in load_corpus(cluster) + load_tpch(cluster)]
         while time.monotonic() < deadline:
             sql = mutated(corpus, rng)
             state, wrong = outcome(cluster, sql)
             counts[state] += 1
             # A node that is left busy or bloated by a query would be blamed on the next ones.
-            held = [(node, cluster.memory(node)) for node in cluster.nodes]
+            held = [(node, cluster.memory(node, "VmHWM")) for node in cluster.nodes]
             broken = [(node, size) for node, size in held if size is None or size >= MEBIBYTES << 20]
             if broken:
                 node, size = broken[0]
-                wrong = f"{node['name']} {f'holds {size >> 20} MiB' if size else 'died'}: {cluster.log(node)[-300:]}"
+                wrong = f"{node['name']} {f'held {size >> 20} MiB' if size else 'died'}: {cluster.log(node)[-300:]}"
             if wrong:
                 counts["findings"] += 1
                 print(json.dumps({"finding": wrong[:500], "sql": sql}), flush=True)
             if broken or state == "unanswered":
                 cluster.manage("down")
                 cluster.manage("up")
+                confine(cluster)
             if counts.total() % 1000 == 0:
                 print(dict(counts), flush=True)
     print(f"after {seconds} s: {dict(counts)}")

@@ -67,11 +67,11 @@ class LocalCluster:
         with urllib.request.urlopen(request, timeout=60) as reply:
             yield from map(json.loads, reply)
 
-    def memory(self, node: dict) -> int | None:
-        """The bytes that a node holds, mapped files aside, or None if it is dead."""
+    def memory(self, node: dict, measure: str = "RssAnon") -> int | None:
+        """The bytes that a node holds, mapped files aside, or None if it is dead. `VmHWM` is its peak, with those."""
         try:
             status = Path(f"/proc/{node['pid']}/status").read_text()
-            return int(status.split("RssAnon:")[1].split()[0]) * 1024
+            return int(status.split(f"{measure}:")[1].split()[0]) * 1024
         except (OSError, IndexError):
             return None
 
