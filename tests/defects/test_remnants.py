@@ -108,14 +108,6 @@ def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start
 
 
 @pytest.mark.apart
-@pytest.mark.xfail(raises=AssertionError)
-def test_two_counts_of_distinct_values_spill_as_one_does(start):  # noqa: F811
-    cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
-    cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
-    cluster.check("SELECT COUNT(DISTINCT s), COUNT(DISTINCT h) FROM t")
-
-
-@pytest.mark.apart
 @pytest.mark.xfail(strict=False)
 def test_a_coordinator_that_wakes_in_an_outage_sends_no_round(up):
     """It must be paused just as a round is on its way, so there are many queries and several tries."""

@@ -553,9 +553,8 @@ def test_S07_a_restored_view_does_not_come_to_lend_more_unless_it_was_an_admins(
     assert (ask(restored, "SELECT * FROM admins", restored.tokens["loader"]) == [[7654321]]) == (backup != "older")
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_view_that_a_loader_had_planted_in_an_earlier_release_stops_lending(up):
-    """Its backup is just what that release wrote of an admin's view, which must go on lending."""
+    """Its backup is just what that release wrote of an admin's view. So neither lends, until an admin replaces it."""
     cluster = up(ONE)
     for statement in ["CREATE TABLE pay AS SELECT 7654321 AS x", "REVOKE SELECT ON pay FROM PUBLIC"]:
         cluster.sql(statement)
@@ -565,8 +564,15 @@ def test_a_view_that_a_loader_had_planted_in_an_earlier_release_stops_lending(up
         listed.pop(field, None)
     file.write_text(json.dumps({**listed, "views": {"spy": "SELECT x FROM pay"}}))
     restored = up(ONE)
-    restored.run("restore", cluster.folder / "backup")
+    warnings = restored.run("restore", cluster.folder / "backup").stderr
     assert "forbidden" in ask(restored, "SELECT * FROM spy", restored.tokens["loader"])
+    assert "spy" in warnings and "an admin must replace" in ask(restored, "SELECT * FROM spy", restored.tokens["reader"])
+    restored.run("backup", restored.folder / "backup")
+    again = up(ONE)
+    again.run("restore", restored.folder / "backup")
+    assert "forbidden" in ask(again, "SELECT * FROM spy", again.tokens["loader"])
+    restored.sql("CREATE OR REPLACE VIEW spy AS SELECT x FROM pay")
+    assert ask(restored, "SELECT * FROM spy", restored.tokens["reader"]) == [[7654321]]
 
 
 def test_a_revoke_of_another_spelling_does_not_pretend_to_close_a_table(up):
@@ -689,7 +695,6 @@ def test_no_other_way_to_name_a_long_expression_takes_a_coordinators_memory(up, 
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 @pytest.mark.parametrize("copier", ["union", "between"])
 def test_no_copies_that_the_optimizer_makes_of_a_long_expression_take_a_coordinators_memory(up, copier):
     cluster = up(SMALL)
@@ -734,7 +739,6 @@ def test_one_readers_cursors_cannot_take_a_coordinators_memory(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_answers_that_one_reader_leaves_unread_cannot_take_a_coordinators_memory(up):
     cluster = up(SMALL)
     cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
