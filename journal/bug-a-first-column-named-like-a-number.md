@@ -18,3 +18,5 @@ flags name only its own, both readings fit, and a load with `--header no` is ref
 **Who tried to break it.** A tester who did not write it loaded with 11 pairs of header and flags, and ran 14 loads with no header twice. Every name with a capital was
 taken for the table's own, and each second load matched its first. In small letters it is still open: into a table with the header `column2,a,b` or
 `column1,column2,column3`, `--header no --skip column2 --merge-schema` counts the fields from `column0`, and succeeds.
+
+Those [are mended too](bug-two-readings-of-fields-with-no-header.md).

@@ -24,3 +24,5 @@ That tester then ran 17 cases twice each, and every run that was accepted placed
 with `--merge-schema` puts the third in a new `column2`. One command that makes a table is still refused at its second run, which is a known issue.
 
 A third tester compared some 20 loads before and after the second change. It [broke a table with names](bug-a-first-column-named-like-a-number.md) whose first column is called `Column1`.
+
+The command that was refused [is mended](bug-two-readings-of-fields-with-no-header.md).

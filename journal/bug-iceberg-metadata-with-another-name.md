@@ -15,3 +15,5 @@ one was copied to `metadata/old/metadata/v99.metadata.json`. Both were made by h
 
 **Who tried to break it.** A tester who did not write it tried eight layouts. The two above are now refused and right, and older copies called `v+9` or `00002-copy-of-older`
 are passed over. The older commit is still loaded if the newest metadata is renamed by hand to `2`, `current` or, skipping a number, `00003-abcdef`.
+
+Those [are mended too](bug-iceberg-metadata-renamed-by-hand.md).

@@ -39,7 +39,8 @@ fn metadata_files(place: &str) -> Result<Vec<String>> {
     Ok(files.into_iter().map(|file| file.place).filter(|place| metadata_stem(place).is_some()).collect())
 }
 
-/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name or folder is a copy, or a commit that never took place.
+/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name or folder is a copy, or a commit that never took place,
+/// or else has been renamed. So the numbers are believed only if what the files say of each other agrees.
 /// A commit that lost a race leaves two of one number, and so does a table that was dropped and made again.
 pub fn newest_metadata(place: &str) -> Result<String> {
     let depth = |file: &String| file.matches('/').count();
@@ -70,17 +71,49 @@ pub fn newest_metadata(place: &str) -> Result<String> {
     }
     // The numbers of a later table either meet those of the first, or lie below them all.
     let telling = numbered.iter().enumerate().filter(|(at, (_, files))| *at == 0 || files.len() > 1);
-    let table = read_metadata(newest)?["table-uuid"].take();
-    for file in telling.flat_map(|(_, (_, files))| files) {
-        if read_metadata(file)?["table-uuid"] != table {
+    let current = read_metadata(newest)?;
+    let follows = |other: &Value| {
+        let mut earlier = other["metadata-log"].as_array().into_iter().flatten();
+        earlier.any(|it| it["timestamp-ms"] == current["last-updated-ms"]) && is_later(other, &current)
+    };
+    let before_last = numbered.iter().enumerate().nth_back(1);
+    for file in telling.chain(before_last).flat_map(|(_, (_, files))| files).unique() {
+        let other = read_metadata(file)?;
+        if other["table-uuid"] != current["table-uuid"] || follows(&other) {
             return Err(unknown());
         }
+    }
+    // Hadoop's catalog writes each commit under a random name first, and then notes which version is current.
+    let hint = read(&format!("{place}/metadata/version-hint.text")).ok();
+    let hint = hint.and_then(|bytes| String::from_utf8_lossy(&bytes).trim().parse::<u64>().ok());
+    let is_abandoned = |name: String| hint == Some(*last) && uuid::Uuid::try_parse(&name).is_ok();
+    for file in files.iter().filter(|file| number(file).is_none() && !name_of(file).is_some_and(is_abandoned))
+    {
+        if parse_metadata(&read(file)?).is_ok_and(|other| is_later(&other, &current)) {
+            return Err(unknown());
+        }
+    }
+    if hint > Some(*last) {
+        return Err(unknown());
     }
     Ok(newest.clone())
 }
 
+/// By any sign, since clocks may differ, and not every commit has a sequence number.
+fn is_later(metadata: &Value, other: &Value) -> bool {
+    let signs = |of: &Value| {
+        let earlier = of["metadata-log"].as_array().map(|log| log.len() as i64);
+        [of["last-updated-ms"].as_i64(), of["last-sequence-number"].as_i64(), earlier]
+    };
+    signs(metadata).into_iter().zip(signs(other)).any(|(own, its)| own > its)
+}
+
 fn read_metadata(file: &str) -> Result<Value> {
-    match &read(file)?[..] {
+    parse_metadata(&read(file)?)
+}
+
+fn parse_metadata(bytes: &[u8]) -> Result<Value> {
+    match bytes {
         gzip @ [0x1f, 0x8b, ..] => {
             serde_json::from_reader(BufReader::new(MultiGzDecoder::new(gzip).take(MOST_METADATA_BYTES)))
         }

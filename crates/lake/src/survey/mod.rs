@@ -5,6 +5,7 @@
 //! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss.
 
 mod evidence;
+mod fields;
 mod look;
 
 use std::sync::Arc;
@@ -68,11 +69,12 @@ pub fn survey(
         nulls: Vec::new(),
     });
     let columns = known.collect_vec();
-    let field_names = field_names(&columns, options)?;
     let (stored, declared) = (columns.len(), listing.declared.clone());
-    let mut reading = Reading { columns, stored, options: options.clone(), declared, field_names };
+    let mut reading =
+        Reading { columns, stored, options: options.clone(), declared, field_names: Vec::new() };
 
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
+    reading.field_names = fields::names(&reading, &sample)?;
     let looks: Vec<_> = sample.par_iter().map(|file| look(file, &reading, depth)).collect();
     let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
     reading.options.spare_namesakes(looks.iter().map(Look::names));
@@ -132,45 +134,6 @@ pub fn survey(
     }
     reading.filter()?;
     Ok(Survey { reading: Arc::new(reading), ..survey })
-}
-
-/// Fields with no header take the table's columns in order, unless the flags pick them by number, as when they made it.
-fn field_names(table: &[Column], options: &Options) -> Result<Vec<String>> {
-    let number = |name: &str| name.to_lowercase().strip_prefix("column")?.parse::<usize>().ok();
-    let source = |name: &String| options.rename.iter().find(|(_, new)| new == name).map(|(old, _)| old);
-    let name = |(at, column): (usize, &Column)| {
-        source(&column.name).filter(|old| number(old) == Some(at)).unwrap_or(&column.name).clone()
-    };
-    let names = table.iter().enumerate().map(name).collect_vec();
-    let is_displaced = |named: &String| {
-        number(named)
-            .is_some_and(|number| find(names.iter(), named) != Some(number).filter(|&at| at < names.len()))
-    };
-    let named =
-        || options.columns.iter().chain(&options.skip).chain(options.rename.iter().map(|(old, _)| old));
-    // A load with no header writes its names in small letters. `Column1` came from a header.
-    let is_numbered = |column: &Column| match source(&column.name) {
-        Some(old) => number(old).is_some(),
-        None => column.name.starts_with("column") && number(&column.name).is_some(),
-    };
-    // Columns from folders, and those that were added, come last. A renaming in place may be of a table with names.
-    let leading = table.iter().take_while(|column| is_numbered(column)).count();
-    let is_by_number = leading == table.len()
-        || table[..leading]
-            .iter()
-            .enumerate()
-            .any(|(at, column)| source(&column.name).is_none_or(|old| number(old) != Some(at)));
-    if !is_by_number || !named().any(is_displaced) {
-        return Ok(names);
-    }
-    let may_be_a_header = leading < table.len()
-        && names[..leading].iter().enumerate().all(|(at, name)| number(name) == Some(at + 1))
-        && named().all(|name| find(names.iter(), name).is_some());
-    if may_be_a_header && options.header == Some(false) {
-        let message = "the flags may mean the table's columns, or the fields counted from column0; give the file a header";
-        return Err(Error::user("schema_mismatch", message));
-    }
-    Ok(Vec::new())
 }
 
 /// Spread evenly, with the first and the last, since a source's columns change over time.
