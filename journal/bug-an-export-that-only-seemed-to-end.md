@@ -18,3 +18,5 @@ exactly after a stored text `PAR1` passed for whole.
 
 That is mended. A third cut exports after every `PAR1` in them. A stored `PAR1` or `abcdPAR1` no longer passes. A cut exactly four bytes into the text
 `PAR1PAR1PAR1` still does, since the text's length looks like a footer's, and so does one after a text that spells a length and then `PAR1`.
+
+Those [are mended too](bug-an-export-cut-inside-a-text.md).

@@ -4,7 +4,7 @@ use std::io::{Cursor, Read, Write};
 use std::path::Path;
 
 use ballpark_error::{Error, Result};
-use ballpark_server::Export;
+use ballpark_server::{Export, Seal};
 use reqwest::Method;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -13,8 +13,6 @@ use super::connection::{Client, send};
 use super::digits::thousands;
 
 const CHUNKS_AHEAD: usize = 16;
-/// A Parquet file ends in the length of its footer, and `PAR1`.
-const TAIL: usize = 8;
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
@@ -51,11 +49,11 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
         let place = destination.clone();
         let writing =
             spawn_blocking(move || write(Download { chunks, unread: Some(Cursor::default()) }, &place));
-        let (mut bytes, mut tail) = (0, Vec::new());
+        let (mut bytes, mut seal) = (0, Seal::default());
         loop {
             let chunk = match reply.chunk().await {
                 Ok(Some(chunk)) => chunk,
-                Ok(None) if ends_file(&tail, bytes) => break,
+                Ok(None) if seal.is_whole() => break,
                 broken => {
                     // The writer removes its unfinished file.
                     drop(sender);
@@ -66,8 +64,7 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
                 }
             };
             bytes += chunk.len();
-            tail.extend(&chunk[chunk.len().saturating_sub(TAIL)..]);
-            tail.drain(..tail.len().saturating_sub(TAIL));
+            seal.take_in(&chunk);
             if sender.send(Some(chunk.into())).await.is_err() {
                 break;
             }
@@ -80,13 +77,6 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
         thousands(client.while_alive(coordinator, exporting).await?)
     );
     Ok(())
-}
-
-/// Behind a proxy that speaks HTTP/1.0, a reply that breaks off looks as if it had ended.
-fn ends_file(tail: &[u8], bytes: usize) -> bool {
-    // The text 'PAR1' is stored after its length too, which is shorter than any footer.
-    let fits = |footer: u32| (TAIL..bytes.saturating_sub(TAIL)).contains(&(footer as usize));
-    matches!(tail.split_first_chunk(), Some((footer, b"PAR1")) if fits(u32::from_le_bytes(*footer)))
 }
 
 fn write(mut file: Download, destination: &str) -> Result<()> {

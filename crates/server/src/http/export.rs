@@ -1,7 +1,7 @@
 //! `POST /v1/export`: a table, or the exact answer to a query, as one Parquet file.
 //!
 //! A table streams through, a few segments at a time, so it may be of any size. A failure on the way breaks off the reply,
-//! and a Parquet file without its footer can be mistaken for nothing.
+//! and the [`Seal`] shows that to a client even where a proxy hides it.
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Weak};
@@ -33,6 +33,7 @@ use super::{Authenticated, Refusal, sql_body};
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_sql};
 use crate::precision::Precision;
+use crate::seal::Seal;
 use crate::text::changes_tables;
 use crate::whole::widely_known_columns;
 
@@ -206,6 +207,7 @@ fn encode(
 fn write(mut writer: ArrowWriter<Vec<u8>>, batches: Batches, out: &mpsc::Sender<Vec<u8>>) -> Result<()> {
     let send = |chunk| out.blocking_send(chunk).map_err(|_| Error::user("cancelled", "the client has left"));
     let (row_group_bytes, mut unflushed) = (MOST_ROW_GROUP_BYTES.min(ballpark_memory::total() / 64), 0);
+    let mut seal = Seal::default();
     for batch in batches {
         let batch = batch?;
         writer.write(&batch).map_err(Error::bug)?;
@@ -214,10 +216,12 @@ fn write(mut writer: ArrowWriter<Vec<u8>>, batches: Batches, out: &mpsc::Sender<
             writer.flush().map_err(Error::bug)?;
             unflushed = 0;
         }
+        seal.take_in(writer.inner());
         send(std::mem::take(writer.inner_mut()))?;
         ballpark_memory::tidy();
     }
-    send(writer.into_inner().map_err(Error::bug)?)
+    writer.append_key_value_metadata(Seal::blank());
+    send(seal.close(writer.into_inner().map_err(Error::bug)?)?)
 }
 
 fn held_bytes(column: &ArrayRef) -> usize {
