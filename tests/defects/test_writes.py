@@ -7,6 +7,7 @@ import random
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import ballpark
 import pyarrow as pa
@@ -561,3 +562,20 @@ def test_a_load_makes_no_second_table_of_a_name_that_sql_takes_for_another(up, t
     restored = up("--workers 1")
     restored.run("restore", tmp_path / "backup")
     assert tables(restored) == tables(cluster) == {"orders": 5, "public.orders": 5}
+
+
+@pytest.mark.parametrize("verb", ["DELETE FROM t", "UPDATE t SET email = NULL"])
+def test_a_correction_that_overlaps_an_undo_is_of_the_rows_that_come_back(up, tmp_path, verb):
+    """In either order the row is corrected. The condition is dear, so that the undo lands while the rows are examined."""
+    cluster, file = up("--workers 2 --partitions 4"), tmp_path / "fix.parquet"
+    cluster.load("t", "SELECT i AS id, 'user' || i || '@a.com' AS email, 1 AS day FROM range(3000000) r(i)", "--shard-key id")
+    cluster.duckdb.execute(f"COPY (SELECT -1::BIGINT AS id, 'other' AS email, 2 AS day) TO '{file}'")
+    for n in range(3):
+        cluster.sql("INSERT INTO t VALUES (-100, 'ada@a.com', 2)")
+        cluster.run("load", "t", file, "--replace-where", "day = 2", "--load-id", f"fix-{n}")
+        with ThreadPoolExecutor() as pool:
+            correcting = pool.submit(cluster.sql, f"{verb} WHERE regexp_replace(lower(email), '[+].*@', '@') = 'ada@a.com'")
+            time.sleep(0.05)
+            cluster.run("undo", "t", f"fix-{n}")
+            correcting.result()
+        assert cluster.sql("SELECT COUNT(*) FROM t WHERE email = 'ada@a.com'") == [[0]]

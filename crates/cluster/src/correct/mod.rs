@@ -105,8 +105,13 @@ impl Coordinator {
         projections: &mut Vec<(&String, Correcting<'_>)>,
         besides: &Besides,
     ) -> Result<u64> {
-        let snapshot = self.catalog.latest().await?;
+        self.catalog.latest().await?;
+        let history = self.catalog.referenced();
+        let snapshot = history.latest().clone();
         let table = own.table_in(&snapshot)?;
+        // Of the very version that is examined. An undo may land meanwhile, and only a commit finds that out.
+        let may_get_rows_back = undo::may_get_rows_back(&history, table);
+        drop(history);
         if besides.expired.as_ref().is_some_and(|expiry| !expiry.holds_for(table)) {
             return Ok(0);
         }
@@ -123,9 +128,8 @@ impl Coordinator {
         let changes_nothing =
             rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none();
         // It is recorded all the same if it may be of rows that an undo brings back. A retention would find those later.
-        let is_for_later =
-            || own.plan.rewrite.is_some() && besides.expired.is_none() && self.may_get_rows_back(table);
-        if changes_nothing && !is_for_later() {
+        let is_for_later = own.plan.rewrite.is_some() && besides.expired.is_none() && may_get_rows_back;
+        if changes_nothing && !is_for_later {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
             if besides.expired.is_none() {
                 self.witness_load(snapshot.version).await?;

@@ -114,12 +114,6 @@ impl Coordinator {
         self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
     }
 
-    /// Whether the table has had a load that replaces rows, and that may yet be undone.
-    pub(super) fn may_get_rows_back(&self, table: &Table) -> bool {
-        let (_, revisions) = self.catalog.referenced().revisions(table.id);
-        standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
-    }
-
     /// The table's segments, with the merges that took these ones in unwound, as far as they can be.
     async fn unwound(
         &self,
@@ -162,6 +156,12 @@ impl Coordinator {
     async fn segments_at(&self, table: &Table, version: u64) -> Result<Segments> {
         Ok(segments(self.table_at(table, version).await?.as_deref()))
     }
+}
+
+/// Whether the table has had a load that replaces rows, and that may yet be undone.
+pub(super) fn may_get_rows_back(history: &History, table: &Table) -> bool {
+    let (_, revisions) = history.revisions(table.id);
+    standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
 }
 
 /// Leaves out each load that one of these has undone, and that undo too.

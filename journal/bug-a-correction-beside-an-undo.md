@@ -1,0 +1,15 @@
+# A DELETE that overlapped an undo missed the rows that came back
+
+**How it showed.** It said `deleted 0 rows`, and a row that the undo of a replacement brought back stayed. Either order of the two removes it.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A correction of no rows is recorded only if an undo may bring some back. That was asked after the rows had been examined, by when the undo had landed.
+
+**Fix.** It is asked of the version that is examined. The commit then meets the undo, and is tried again.
+
+**Test.** `test_a_correction_that_overlaps_an_undo_*` in tests/defects/test_writes.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
