@@ -26,6 +26,24 @@ Not counting a witness that has restarted is the choice to wait in both runs. It
 not come back would keep the cluster down, and of 400 there is always one. The second run takes the loss of both copies of a load, one of them
 silently, and of every other record of it. When B returns the coordinators stop with `catalog_forked`, and no file has been removed.
 
+**The argument, checked.** An engineer who did not write it looked for a way around each of its steps, and found none.
+
+- *More witnesses, or marks on more nodes.* In the second run C is down, so the load can reach only A, B, the catalog and the coordinators. All but B are put back.
+  With n hosts, one is down for the load, one is down afterwards, and the snapshots are of all the rest.
+- *A note beforehand.* Whatever the start without C writes is put back with the rest. Whatever was written before the snapshot is in the first run too.
+- *Clocks.* The first run can stay stopped for just as long as the second takes.
+- *What the kernel knows.* Memory, `/run`, the id of the boot, a file's time of change and its count of links either go back with a disk's snapshot or end with a
+  reboot, and both runs may reboot. The test's hard links do change the last two, but to notice that would pass the test and mend nothing.
+- *The clients.* One that was told of the load could say so, but the promise is to every query, and the second run may ask through a new client.
+- *Giving way.* An estimate or a warning in place of the answer breaks the third promise in the first run, as waiting does.
+
+So one of three must go: answers with one host down, loads with one host down, or this case. The one way out is a counter that no snapshot holds, in a TPM or in
+a service outside the cluster, and Ballpark assumes neither. A catalog whose members are not all rolled back together is such a counter.
+
+[The case of a joining](bug-a-mirror-from-before-a-joining.md) has the same form. In the first run A and B stop, and A starts alone. In the second, A is down while C joins and
+a load goes to B and C, the catalog and the coordinators are put back, and A starts alone. A was told nothing in either. The first must answer, and the second
+must take its load, since only one of its three machines was down.
+
 **Test.** `test_D14_any_node_*` and `test_D14_a_load_that_every_witness_*` in tests/defects/test_catalog.py. The second run is
 `test_a_load_is_not_missed_when_*[file_system]`, which is expected to fail. The test of a fork in `rollback.rs` says that every disk that is up is as old as the catalog. It
 now removes the marks too, or that would be untrue and there would be no fork. So does the test in `catalog.rs` of what plain etcd would do. Their assertions are the same.

@@ -60,3 +60,24 @@ pub async fn can_start(program: &Path, data_dir: &Path, etcd_dir: &Path) -> Resu
     }
     Ok(starts)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_system_with_no_sockets_is_not_taken_for_a_damaged_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let etcd = dir.path().join("etcd");
+        let cases =
+            [("listen unix trial:2: bind: operation not supported", true), ("wal: crc mismatch", false)];
+        for (complaint, starts) in cases {
+            // A file that this process had open for writing could not be run while another test forks.
+            let write =
+                format!("printf '#!/bin/sh\\necho fatal: {complaint} >&2\\n' > etcd && chmod +x etcd");
+            let written = Command::new("sh").args(["-c", &write]).current_dir(dir.path()).status().await;
+            assert!(written.unwrap().success());
+            assert_eq!(can_start(&etcd, dir.path(), &dir.path().join("member")).await.unwrap(), starts);
+        }
+    }
+}
