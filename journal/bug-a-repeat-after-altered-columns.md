@@ -17,3 +17,5 @@ cannot be compared, since a digest is of whole rows, and are still refused. So i
 **Who tried to break it.** A tester who did not write it repeated loads and replacements of Parquet and CSV after swapping two names, dropping a column and
 adding it again, adding one, and renaming the table and back. Each was acknowledged and changed nothing, and other rows were refused. Another found that it is
 still refused after a restore, which is a known issue.
+
+That [is mended](bug-b01-a-repeat-after-a-restore.md).

@@ -19,3 +19,5 @@ commit may still leave its empty table.
 
 **Who tried to break it.** A tester who did not write it ran 688 batches of five changes through two coordinators, on both catalogs, and cancelled 580 at random
 moments. Each was wholly in or out. But a ROLLBACK after `CREATE VIEW IF NOT EXISTS` dropped another client's equal view, in 45 races of 300.
+
+That view, and the empty table, [are mended](bug-b03-whose-table-or-view.md).

@@ -13,8 +13,7 @@
 
 **Cost.** None. A second making is seen only for as long as the history is kept.
 
-**What is left.** That cost, and another case: a `CREATE VIEW` that is cancelled may have taken effect, so the first view of that name and definition is taken
-for its own, whoever made it. Telling them apart takes a view that records who made it, which is a new format. Both are shown by `test_a_rollback_drops_no_view_*` in tests/defects/test_remnants.py.
+**What was left.** That cost, and a `CREATE VIEW` that was cancelled. [Both are mended](bug-b03-whose-table-or-view.md).
 
 **Who tried to break it.** A tester who did not write it rolled back views made in five forms, and all went. After 15 s with a history of 4 s they went too, and
 so did one that another client had made again alike, which is the cost above. The race was not tried again.

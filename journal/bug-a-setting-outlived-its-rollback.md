@@ -16,3 +16,5 @@ lost a carriage return or a backspace inside a text.
 
 **Who tried to break it.** A second tester tried 12 sequences of SET, RESET, errors and ends of transactions, a cursor whose table was emptied and altered
 before its first FETCH, and piped scripts with CRLF. No SET outlived its ROLLBACK, the cursor kept its rows, and the scripts ran.
+
+`ROLLBACK TO` [has since been mended](bug-a-setting-outlived-its-savepoint.md).

@@ -13,7 +13,7 @@ then asks another.
 
 **Cost.** When hosts are really gone, the first statements learn so after 8 s, not one. A worker of two that takes longer to restart still fails them.
 
-**What is left.** That slower restart: `test_a_definition_waits_*` in tests/defects/test_remnants.py is expected to fail.
+**What was left.** That slower restart, which [is mended](bug-a-slow-restart-on-two-hosts.md).
 
 **Who tried to break it.** A tester who did not write it restarted two workers and two coordinators five times, under 379 loads, long loads, undos, backups,
 restores and drops. None failed, and the counts were right.

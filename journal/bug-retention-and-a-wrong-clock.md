@@ -15,7 +15,19 @@ coordinator's clock, what that should show by the steady clock, and the median o
 holds retention back for a day. Workers answer one more request. If most machines are wrong from before the coordinator starts, and rows are dated by them, that is
 just what a long shutdown looks like, and older rows expire.
 
-**What is left.** That last case was run, and 1 row of 101 stayed: `test_rows_outlast_clocks_*` in tests/defects/test_remnants.py is expected to fail.
+**A second fix.** That last case was run, and 1 row of 101 stayed. It does look like a long shutdown, but the two need not be told apart: both can wait. Each node
+keeps the time that it believes in the file `clock` in its folder, and takes the time for which it was down for a jump. The day that a jump must last is counted
+only while the node runs. The coordinator's own file is enough, and so are those of most workers. `test_rows_outlast_*` in tests/defects/test_remnants.py show it.
+Nobody has yet tried to break this.
+
+It costs a small file, written every ten minutes. After a shutdown of over an hour, rows expire later by as long as that lasted, until the nodes have run for a
+day. A cluster that never runs for ten minutes on end does not get there. The first start on the folders of an earlier release has nothing to go by.
+
+**What no fix can reach.** Take two clusters that are each founded, loaded with the rows of 100 days that end in 2027, given one row dated by their clocks, and then given a
+retention of a year. All their clocks say 2029. In one it is 2029, and in the other 2027. Every node sees the same in both, so it does the same. In the first the
+retention must delete the old rows, and in the second they are the real ones. The same holds of a jump that has lasted for any time that we choose to wait, against
+a shutdown of two years that is followed by that time. Only a longer wait could be had, and it would be paid after every shutdown.
+`test_rows_outlast_clocks_that_no_node_*` is the first case, and is expected to fail.
 
 **Who tried to break it.** A tester who did not write it gave a retention to 14 tables of dates and times, with NULLs, rows in 9999, only future rows, and rows
 before 1970. Each kept just the rows that it should. No clock was changed.

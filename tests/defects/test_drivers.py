@@ -103,7 +103,7 @@ def test_a_change_that_the_browser_repeats_is_made_once(up):
             page.get_by_text("look before you run it again").wait_for()
 
 
-@pytest.mark.parametrize("text", ["PAR1", pytest.param("PAR1PAR1PAR1", marks=pytest.mark.xfail(raises=AssertionError))])
+@pytest.mark.parametrize("text", ["PAR1", "PAR1PAR1PAR1"])
 def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path, text):
     """Under HTTP/1.0, which nginx speaks unless told otherwise, a reply ends when its connection does."""
     cluster = up(ONE)
@@ -125,6 +125,17 @@ def test_an_export_that_only_seems_to_end_replaces_no_file(up, tmp_path, text):
             done = cluster.run("export", "t", file, check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{proxy.server_port}"})
             assert (done.returncode == 0, file.read_bytes() == whole) == (sent == len(whole), True), done.stderr
         proxy.shutdown()
+
+
+def test_a_rollback_to_a_savepoint_takes_a_setting_back(up):
+    cluster = up(ONE)
+    steps = {"BEGIN; SET ballpark.until = '10%'; SAVEPOINT a; SET ballpark.until = '20%'; SAVEPOINT b": "0.2"}
+    steps |= {"SET ballpark.until = '30%'; SAVEPOINT b; RESET ALL; ROLLBACK TO b": "0.3", "RELEASE b; ROLLBACK TO SAVEPOINT b": "0.2"}
+    steps |= {"ROLLBACK TO a": "0.1", "SET ballpark.until = '40%'; ROLLBACK WORK TO a": "0.1", "ROLLBACK": "exact"}
+    with postgres(cluster, cluster.token) as db:
+        for sql, left in steps.items():
+            db.execute(sql)
+            assert db.execute("SHOW ballpark.until").fetchall() == [(left,)], sql
 
 
 def test_a_rollback_takes_a_setting_back(up):

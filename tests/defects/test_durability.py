@@ -316,7 +316,6 @@ def test_a_whole_restore_goes_on_if_the_cluster_makes_its_own_history_meanwhile(
     assert [count(new, name) for name in "azv"] == [1000] * 3
 
 
-@pytest.mark.xfail
 def test_B01_a_load_can_be_repeated_after_its_column_was_renamed_and_its_table_restored(up):
     cluster = up("--workers 2")
     monday = cluster.load("t", ids(0, 1000), "--load-id monday")
@@ -325,6 +324,27 @@ def test_B01_a_load_can_be_repeated_after_its_column_was_renamed_and_its_table_r
     cluster.sql("DROP TABLE t")
     cluster.run("restore", cluster.folder / "backup")
     cluster.run("load", "t", monday, "--load-id", "monday")
+
+
+def test_B01_loads_of_three_sets_of_columns_can_be_repeated_after_two_restores(up):
+    cluster, files = up("--workers 2"), {}
+    changes = {"monday": ("a", "RENAME COLUMN a TO b"), "tuesday": ("b", "ADD COLUMN c INT"), "friday": ("b, 7 AS c", None)}
+    for day, (columns, change) in changes.items():
+        files[day] = cluster.folder / f"{day}.parquet"
+        cluster.duckdb.execute(f"COPY (SELECT '{day}' AS day, 1 AS {columns}) TO '{files[day]}'")
+        cluster.run("load", "t", files[day], "--load-id", day)
+        if change:
+            cluster.sql(f"ALTER TABLE t {change}")
+    for turn in range(2):
+        cluster.run("backup", folder := cluster.folder / f"backup-{turn}")
+        cluster.sql("DROP TABLE t")
+        cluster.run("restore", folder)
+        cluster.sql(f"ALTER TABLE t ADD COLUMN later{turn} INT")
+        cluster.manage("restart")
+        for day, file in files.items():
+            assert "already in" in cluster.run("load", "t", file, "--load-id", day).stdout
+        assert cluster.run("load", "t", files["tuesday"], "--load-id", "monday", check=False).returncode != 0
+        assert cluster.sql("SELECT COUNT(*) FROM t") == [[3]]
 
 
 def rot(file):

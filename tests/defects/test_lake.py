@@ -412,13 +412,15 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
-@pytest.mark.parametrize("oddity", ["nested copy", "00002-abcdef", pytest.param("current", marks=pytest.mark.xfail)])
+@pytest.mark.parametrize("oddity", ["nested copy", "00002-abcdef", "current", "2", "00003-abcdef", "v0", "older as v99"])
 def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, oddity):
     cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
     table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
     *_, older, newest = sorted((tmp_path / "n/t/metadata").glob("*.metadata.json"))
     if oddity == "nested copy":
         write(older.parent / "old/metadata/v99.metadata.json", older.read_text())
+    elif oddity == "older as v99":
+        older.rename(older.with_name("v99.metadata.json"))
     else:
         newest.rename(newest.with_name(f"{oddity}.metadata.json"))
     if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
@@ -1362,7 +1364,7 @@ def test_flags_mean_the_same_fields_of_csv_with_no_header_beside_a_column_that_i
     assert cluster.sql("SELECT * FROM days") == [[2, 3, 7]] * 2
 
 
-@pytest.mark.parametrize("first", ["id", "Column1", pytest.param("column2", marks=pytest.mark.xfail)])
+@pytest.mark.parametrize("first", ["id", "Column1", "column2"])
 def test_flags_mean_a_tables_own_columns_though_the_first_is_named_like_a_number(up, tmp_path, first):
     cluster = up(SMALL)
     cluster.run("load", "t", write(tmp_path / "first.csv", f"{first},a,b\n0,1,2\n"))
@@ -1378,6 +1380,16 @@ def test_flags_that_may_mean_a_column_or_a_fields_number_are_refused(up, tmp_pat
     for flag in ["--skip", "--columns"]:
         assert not accepts(cluster, "load", "t", more, "--header", "no", flag, "column1", "--merge-schema")
     assert cluster.sql("SELECT * FROM t") == [[0, 1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("header", "flag"), [("column1,column2,column3", "--skip"), ("column2,a,b", "--columns"), ("column2,a", "--skip")]
+)
+def test_flags_are_refused_where_a_header_and_the_fields_numbers_fit_alike(up, tmp_path, header, flag):
+    cluster = up(SMALL)
+    cluster.sql(f"CREATE TABLE t ({header.replace(',', ' BIGINT, ')} BIGINT)")
+    more = write(tmp_path / "more.csv", "10,11,12\n")
+    assert not accepts(cluster, "load", "t", more, "--header", "no", flag, "column2", "--merge-schema")
 
 
 def test_a_named_type_gives_a_parquet_value_no_other_meaning(up, tmp_path):
@@ -1438,7 +1450,6 @@ def test_a_batch_that_is_cancelled_while_a_statement_commits_leaves_no_row(up):
     assert cluster.sql("SELECT * FROM t") == []
 
 
-@pytest.mark.xfail
 def test_B03_a_create_table_that_is_cancelled_once_it_is_committed_leaves_no_table(up):
     """One worker cannot write its mirror, so the statement is committed and then waits to be safe."""
     cluster = up("--workers 2 --layout fixed")
@@ -1464,7 +1475,6 @@ def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
         assert connection.execute("SELECT 'a' || chr(0) || 'b'", binary=True).fetchall() == [("a\0b",)]
 
 
-@pytest.mark.xfail
 def test_a_last_field_with_no_header_is_skipped_again_beside_renamed_ones_and_a_folders_column(up, tmp_path):
     cluster = up(SMALL)
     for day in (1, 2):

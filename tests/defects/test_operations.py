@@ -275,3 +275,49 @@ def test_a_replacement_and_an_undo_are_sent_away_by_a_coordinator_that_is_cut_of
         cluster.urls.reverse()
         assert load.wait(60) == 0, load.stdout.read()
     assert count(cluster) == 986
+
+
+def test_a_name_that_was_closed_before_its_load_is_restored_closed_to_the_default_readers(up):
+    original, restored = up("--workers 2"), up("--workers 2")
+    for cluster in (original, restored):
+        cluster.sql("REVOKE SELECT ON ALL TABLES FROM PUBLIC")
+        cluster.sql("GRANT SELECT ON ALL TABLES TO analyst")
+    original.sql("REVOKE SELECT ON payroll FROM analyst")
+    original.run("backup", folder := original.folder / "backup")
+    restored.run("restore", folder)
+    restored.load("payroll", "SELECT 90000 AS salary")
+    assert "may not read" in restored.run("query", "SELECT * FROM payroll", token=restored.issue("analyst"), check=False).stderr
+
+
+@pytest.mark.parametrize("end", ["retired", "restarted with the other"])
+def test_a_coordinator_that_is_stopped_leaves_its_history_once(up, end):
+    cluster = up("--workers 2 --coordinators 2")
+    for url in cluster.urls * 3:
+        cluster.sql("SELECT 4242", url=url)
+    if end == "retired":
+        cluster.manage("stop", "coordinator-1")
+        cluster.run("retire", "coordinator-1")
+    else:
+        for verb in ["restart", "down", "up"]:
+            cluster.manage(verb)
+    asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
+    eventually(lambda: cluster.run("query", asked, check=False).returncode == 0 and cluster.sql(asked)[0][0] >= 6)
+    assert cluster.sql(asked) == [[6]]
+
+
+def test_a_copy_of_a_cluster_does_not_replace_a_later_backup_of_its_original(up, tmp_path):
+    original = up("--workers 2")
+    original.manage("down")
+    shutil.copytree(original.folder, tmp_path / "copy", symlinks=True)
+    copy = Cluster(tmp_path / "copy", "")
+    try:
+        original.manage("up")
+        original.load("payments", ids(0, 500))
+        original.run("backup", folder := tmp_path / "backup")
+        for n in range(20):
+            copy.sql(f"CREATE TABLE scratch{n} (x INT)")
+        assert "another copy" in copy.run("backup", folder, check=False).stderr
+    finally:
+        copy.down()
+    original.manage("restart")
+    original.run("backup", folder)

@@ -1,19 +1,21 @@
 """Open bugs, mostly what is left of those that were fixed in part. Each has a line under the README's known issues."""
 
 import contextlib
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
+from harness import eventually
 from test_durability import count
 from test_lake import postgres
 from test_liveness import ROWS, Query, start  # noqa: F401
 from test_operations import LONG_AGO, RECENT, expire, give_clock
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_rows_outlast_clocks_that_were_all_wrong_from_the_start_and_have_dated_a_row(up):
     cluster = up("--workers 2")
     cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
@@ -21,6 +23,51 @@ def test_rows_outlast_clocks_that_were_all_wrong_from_the_start_and_have_dated_a
     cluster.sql("INSERT INTO t SELECT 0, current_date")
     expire(cluster, "t")
     assert count(cluster) == 101
+
+
+@pytest.mark.parametrize("forgets", [["coordinator-0"], ["worker-0", "worker-1"]])
+def test_rows_outlast_wrong_clocks_through_more_restarts_and_on_nodes_that_never_had_the_right_time(up, forgets):
+    cluster = up("--workers 2")
+    cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    files = {name: Path(node["data_dir"]) / "clock" for name, node in cluster.nodes.items()}
+    eventually(lambda: all(file.exists() for file in files.values()))
+    for name in forgets:
+        files[name].unlink()
+    for offset in ["+730d", "+740d"]:
+        give_clock(cluster, cluster.nodes, offset)
+    cluster.sql("INSERT INTO t SELECT 0, current_date")
+    expire(cluster, "t")
+    assert count(cluster) == 101
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_rows_outlast_clocks_that_no_node_has_ever_seen_right_and_that_have_dated_a_row(up):
+    """journal/bug-retention-and-a-wrong-clock.md shows why that stays."""
+    cluster = up("--workers 2")
+    cluster.manage("down")
+    for node in cluster.nodes.values():
+        (Path(node["data_dir"]) / "clock").unlink(missing_ok=True)
+    give_clock(cluster, [], "+730d")
+    cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    cluster.sql("INSERT INTO t SELECT 0, current_date")
+    expire(cluster, "t")
+    assert count(cluster) == 101
+
+
+def test_a_retention_with_no_unit_is_refused_but_one_in_an_older_backup_is_restored(up):
+    cluster = up("--workers 2")
+    cluster.load("t", "SELECT current_date AS day", "--time-column day")
+    for bare in ["100000", " 100000 ", "1 year 6", "2 1 days"]:
+        assert "with its unit" in cluster.run("query", f"ALTER TABLE t SET (retention = '{bare}')", check=False).stderr
+    for sound in ["1 year 6 months", "90days", "100000 seconds"]:
+        cluster.sql(f"ALTER TABLE t SET (retention = '{sound}')")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((folder / "backup.json").read_text().replace("100000 seconds", "200000"))
+    del listed["checksum"]
+    (folder / "backup.json").write_text(json.dumps(listed))
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", folder, "t")
+    assert "kept for 200000 seconds" in str(cluster.sql("DESCRIBE t"))
 
 
 def names(cluster, kind):
@@ -33,7 +80,6 @@ def roll_back(connection):
         connection.execute("ROLLBACK")
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_rollback_drops_no_view_that_somebody_else_made_again_alike_before_the_history_begins(up):
     cluster = up("--workers 2 --coordinator-flag=--history-seconds=1")
     # A busy machine takes longer to shorten the history.
@@ -48,7 +94,6 @@ def test_a_rollback_drops_no_view_that_somebody_else_made_again_alike_before_the
         assert f"v{seconds}" in names(cluster, "VIEWS")
 
 
-@pytest.mark.xfail(strict=False)
 def test_a_rollback_drops_no_view_that_somebody_else_made_after_its_own_was_cancelled(up):
     """It is a race, so there are many tries, spread over the time that the statement takes."""
     cluster = up("--workers 2 --layout fixed")
@@ -66,7 +111,6 @@ def test_a_rollback_drops_no_view_that_somebody_else_made_after_its_own_was_canc
         assert not is_made or f"v{turn}" in names(cluster, "VIEWS")
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_definition_waits_for_one_of_two_workers_that_is_slow_to_restart(up):
     cluster = up("--workers 2")
     cluster.manage("stop", "worker-1")

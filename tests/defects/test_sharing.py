@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import http.server
 import json
 import re
@@ -933,3 +934,45 @@ def test_a_workers_certificate_does_not_list_everybodys_queries(up):
         told = subprocess.run([*curl, f"https://{address}/ballpark.Node/running"], input=framed, capture_output=True, timeout=60)
         assert b"private" in cluster.http("GET", "/v1/status").read()
     assert told.returncode == 0 and b"private" not in told.stdout and b"does not allow" in told.stdout
+
+
+@pytest.mark.parametrize("how", ["a view of that name", "rows during the restore", "nothing"])
+def test_a_loader_does_not_widen_a_view_by_way_of_its_restore(up, how):
+    old, new = up(ONE), up(ONE)
+    old.sql("CREATE TABLE payroll AS SELECT * FROM (VALUES ('eu', 1), ('us', 7654321)) v(region, pay)")
+    old.sql("CREATE TABLE a_regions AS SELECT 'eu' AS region")
+    old.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    old.sql("CREATE VIEW allowed AS SELECT region FROM a_regions")
+    old.sql("CREATE VIEW shared AS SELECT pay FROM payroll WHERE region IN (SELECT region FROM allowed)")
+    old.run("backup", folder := old.folder / "backup")
+    loader = new.tokens["loader"]
+    if how == "a view of that name":
+        new.sql("CREATE VIEW allowed AS SELECT 'us' AS region", token=loader)
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        """Passes the restore's requests on, and lets the loader in between its two tables."""
+
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            while "Transfer-Encoding" in self.headers and (chunk := self.rfile.read(int(self.rfile.readline(), 16) + 2)[:-2]):
+                body += chunk
+            if how == "rows during the restore" and self.path.startswith("/v1/tables/payroll/load"):
+                new.sql("INSERT INTO a_regions VALUES ('us')", token=loader)
+            headers = {name: value for name, value in self.headers.items() if name.lower() != "transfer-encoding"}
+            with contextlib.closing(http.client.HTTPConnection(new.urls[0].removeprefix("http://"))) as onward:
+                onward.request(self.command, self.path, body, headers)
+                reply = onward.getresponse()
+                self.send_response(reply.status)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+        do_POST = do_PUT = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        done = new.run("restore", folder, env={"BALLPARK_URL": f"http://127.0.0.1:{proxy.server_port}"})
+        proxy.shutdown()
+    if how == "nothing":
+        assert ask(new, "SELECT * FROM shared", loader) == [[1]] and "warning" not in done.stderr
+    else:
+        assert "forbidden" in ask(new, "SELECT * FROM shared", loader) and "shared is restored closed" in done.stderr

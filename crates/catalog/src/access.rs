@@ -82,6 +82,13 @@ pub struct BackedUpAccess {
     saved: Vec<SavedQuery>,
 }
 
+impl BackedUpAccess {
+    /// The names that are closed, whether or not anything bears them, each with its readers.
+    pub fn closed(&self) -> impl Iterator<Item = (&String, &Grantees)> {
+        self.readers.iter().filter(|(_, readers)| !readers.contains(PUBLIC))
+    }
+}
+
 impl SavedQuery {
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.name.len() + self.sql.len() + self.team.as_ref().map_or(0, String::len)

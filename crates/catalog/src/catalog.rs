@@ -10,7 +10,7 @@ use ballpark_error::{Error, Result};
 use tokio::time::sleep;
 
 use crate::follower::{Follower, aside};
-use crate::history::{History, Lasting, decode, encode};
+use crate::history::{History, Lasting, decode, encode, nonce_of};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, Tail};
@@ -75,8 +75,8 @@ pub struct Catalog {
     turn: tokio::sync::Mutex<()>,
     /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
     mending: tokio::sync::Mutex<()>,
-    /// The ids of the last loads that have been withdrawn.
-    withdrawn: parking_lot::Mutex<VecDeque<String>>,
+    /// What [`nonce_of`] makes of the ids of the last loads and statements that have been withdrawn.
+    withdrawn: parking_lot::Mutex<VecDeque<u128>>,
 }
 
 impl Catalog {
@@ -152,11 +152,19 @@ impl Catalog {
                 sleep(LOOK_FOR_LEADER_EVERY).await;
             }
         };
+        // A leader that hears nothing still sends, so the others go on naming it for as long as an election would take.
+        let until_leader_is_deaf = async {
+            sleep(LAPSE.saturating_sub(HURRY.1)).await;
+            while !self.log.has_a_silent_leader(HURRY.1).await || self.standing().unread_for() < LAPSE {
+                sleep(LOOK_FOR_LEADER_EVERY).await;
+            }
+        };
         let message = "the catalog has no quorum that this coordinator can reach; try again";
         tokio::select! {
             biased;
             latest = self.latest() => latest,
             () = until_lost => Err(Error::transient("catalog_unavailable", message)),
+            () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
             () = until_leaderless, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
         }
     }
@@ -313,14 +321,16 @@ impl Catalog {
         self.append(change, true).await
     }
 
-    /// Once this returns, every commit that has been dropped is in [`Self::known`] or never will be. So is the load with this
-    /// id, even if it has yet to be offered here.
-    pub async fn settle(&self, withdrawn_load: Option<&str>) -> Result<()> {
-        if let Some(id) = withdrawn_load {
-            let mut withdrawn = self.withdrawn.lock();
-            withdrawn.truncate(MOST_WITHDRAWN - 1);
-            withdrawn.push_front(id.into());
-        }
+    /// The same. If its statement has an id, the history can tell what that made, and [`Self::settle`] can withdraw it.
+    pub async fn commit_as(&self, change: Change, statement_id: Option<&str>) -> Result<Arc<Snapshot>> {
+        self.append_if(change, statement_id, true, |_| Ok(())).await
+    }
+
+    /// Once this returns, every commit that has been dropped is in [`Self::known`] or never will be. So is the load or the
+    /// statement with this id, even if it has yet to be offered here.
+    pub async fn settle(&self, id: &str) -> Result<()> {
+        self.withdrawn.lock().push_front(nonce_of(id));
+        self.withdrawn.lock().truncate(MOST_WITHDRAWN);
         // An offer is good only for the version that it names, and this entry has that one or a later one.
         self.commit(Change::Sweep { horizon: 0 }).await.map(drop)
     }
@@ -331,21 +341,27 @@ impl Catalog {
         change: Change,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
-        self.append_if(change, true, rule).await
+        self.append_if(change, None, true, rule).await
     }
 
     async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
-        self.append_if(change, must_be_confirmed, |_| Ok(())).await
+        self.append_if(change, None, must_be_confirmed, |_| Ok(())).await
     }
 
     async fn append_if(
         &self,
         change: Change,
+        statement_id: Option<&str>,
         must_be_confirmed: bool,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
-        let entry = self.follower.latest().await?.next_entry(change);
+        let mut entry = self.follower.latest().await?.next_entry(change);
+        entry.nonce = statement_id.map_or(entry.nonce, nonce_of);
+        let id = match &entry.change {
+            Change::Load { load_id, .. } => load_id.as_deref(),
+            _ => statement_id,
+        };
         let record = encode(&entry)?;
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
         let _turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
@@ -354,9 +370,8 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
-            if matches!(&entry.change, Change::Load { load_id: Some(id), .. } if self.withdrawn.lock().contains(id))
-            {
-                return Err(Error::user("cancelled", "the load was cancelled"));
+            if id.is_some_and(|id| self.withdrawn.lock().contains(&nonce_of(id))) {
+                return Err(Error::user("cancelled", "the change was cancelled"));
             }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
@@ -365,25 +380,28 @@ impl Catalog {
             if let Some(pin) = history.latest().pin_before(&entry.change) {
                 let pin = history.next_entry(pin);
                 self.contend(version, pin.nonce, &signed(&encode(&pin)?)?).await?;
-            } else if self.contend(version, entry.nonce, &signed(&record)?).await? {
-                // A checkpoint may have passed it since. Any other error would be taken to mean that it is not in.
-                return self.at(version).await.map_err(|error| outcome_unknown(&error.message));
+            } else if let Some(made) = self.contend(version, entry.nonce, &signed(&record)?).await? {
+                return Ok(made);
             }
         }
     }
 
-    /// Offers a record as `version` until some entry has that version, and says whether it is ours. An
+    /// Offers a record as `version` until some entry has that version, and returns what it made if it is ours. An
     /// offer that got no reply may still land, but only as this version, so repeating it is safe.
-    async fn contend(&self, version: u64, nonce: u128, record: &[u8]) -> Result<bool> {
+    async fn contend(&self, version: u64, nonce: u128, record: &[u8]) -> Result<Option<Arc<Snapshot>>> {
         let began = Instant::now();
         loop {
             let offered = self.log.append(version, record).await;
             let trouble = match self.unconfirmed().await {
                 Ok(latest) if latest.version < version => offered.err(),
-                Ok(_) => match self.follower.known().nonce(version) {
-                    Some(winner) => return Ok(winner == nonce),
-                    None => return Err(outcome_unknown("its entry is older than the history kept")),
-                },
+                Ok(_) => {
+                    // One history tells both, since a checkpoint may pass the version at any moment.
+                    let history = self.follower.known();
+                    let winner = history.nonce(version);
+                    let winner =
+                        winner.ok_or_else(|| outcome_unknown("its entry is older than the history kept"))?;
+                    return Ok(history.at(version).filter(|_| winner == nonce));
+                }
                 Err(error) => Some(error),
             };
             if let Some(full) = trouble.as_ref().filter(|error| error.code == "catalog_full") {

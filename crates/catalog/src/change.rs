@@ -120,6 +120,9 @@ pub enum Change {
     Receipts {
         load_id: String,
         receipts: Vec<RestoredReceipt>,
+        /// What the table was when it had them, if its columns have been changed since. Entries of earlier releases end before this.
+        #[serde(deserialize_with = "crate::history::if_present")]
+        former: Option<Definition>,
     },
 }
 

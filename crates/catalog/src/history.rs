@@ -132,7 +132,7 @@ pub(crate) struct Lasting {
     former: OrdMap<(u64, u64), Definition>,
 }
 
-fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())
@@ -152,6 +152,31 @@ impl Lasting {
             self.receipts.remove(&(from, id));
             self.receipts.entry((to, id)).or_insert(receipt);
         }
+        for (&(_, until), table) in self.former.clone().range((from, 0)..=(from, u64::MAX)) {
+            self.former.remove(&(from, until));
+            self.former.insert((to, until), table.clone());
+        }
+    }
+
+    /// Those that are there already stay as they are.
+    fn restore(
+        &mut self,
+        owner: u64,
+        version: u64,
+        receipts: &[RestoredReceipt],
+        former: &Option<Definition>,
+    ) {
+        let known = self.receipts.len();
+        for &RestoredReceipt { id, rows, digest } in receipts {
+            self.receipts.entry((owner, id)).or_insert(Receipt { rows, version, digest });
+        }
+        if let Some(table) = former.as_ref().filter(|_| self.receipts.len() > known) {
+            self.former.insert((owner, version + 1), table.clone());
+        }
+    }
+
+    fn as_loaded(&self, id: u64, receipt: &Receipt) -> Option<&Definition> {
+        self.former.range((id, receipt.version + 1)..=(id, u64::MAX)).next().map(|(_, table)| table)
     }
 
     /// Only if a load went in while the table was so.
@@ -182,8 +207,38 @@ struct Version {
     gap: Duration,
     swap: Option<Arc<Swap>>,
     revision: Option<Arc<Revision>>,
-    /// The view that its entry made or replaced, which may be just as it was.
-    view: Option<Arc<str>>,
+}
+
+/// The nonces of the entries that made the empty tables and the views, which outlast those entries. They are not stored: only
+/// a transaction asks, and it ends with its coordinator.
+#[derive(Clone, Default)]
+struct Makers {
+    /// What was made up to this version came in a checkpoint.
+    known_after: u64,
+    tables: HashMap<u64, u128>,
+    /// One that took the place of another has none, since dropping it would not bring that back.
+    views: HashMap<String, u128>,
+}
+
+impl Makers {
+    fn note(&mut self, Entry { nonce, change, .. }: &Entry, before: &Snapshot) {
+        match change {
+            Change::CreateTable(_) => _ = self.tables.insert(before.version + 1, *nonce),
+            Change::DropTable { name } if let Some(table) = before.tables.get(name) => {
+                self.tables.remove(&table.id);
+            }
+            Change::CreateView { name, .. } if !before.views.contains_key(name) => {
+                self.views.insert(name.clone(), *nonce);
+            }
+            Change::CreateView { name, .. } | Change::DropView { name } => _ = self.views.remove(name),
+            _ => {}
+        }
+    }
+}
+
+/// Of the entry of a statement that has an id, which is random.
+pub(crate) fn nonce_of(statement_id: &str) -> u128 {
+    xxh3_128(statement_id.as_bytes())
 }
 
 #[derive(Clone)]
@@ -193,6 +248,7 @@ pub struct History {
     versions: Vector<Version>,
     /// The segments that have left the catalog, each with the last version that has it.
     departed: HashMap<SegmentId, u64>,
+    makers: Makers,
 }
 
 impl Default for History {
@@ -203,6 +259,7 @@ impl Default for History {
 
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
+        let makers = Makers { known_after: snapshot.version, ..Makers::default() };
         let version = Version {
             snapshot,
             nonce: None,
@@ -210,9 +267,8 @@ impl History {
             gap: Duration::ZERO,
             swap: None,
             revision: None,
-            view: None,
         };
-        Self { lasting, versions: Vector::unit(version), departed: HashMap::new() }
+        Self { lasting, versions: Vector::unit(version), departed: HashMap::new(), makers }
     }
 
     /// Whether any snapshot that can still be read has the segment.
@@ -254,6 +310,11 @@ impl History {
     pub(crate) fn fingerprint(&self, version: u64) -> Fingerprint {
         let start = self.lasting.lineage.up_to(version).last().map_or(0, |(_, nonce)| *nonce as u64);
         Fingerprint { start, entry: self.nonce(version).map(|nonce| nonce as u64) }
+    }
+
+    /// The version at which each coordinator has started, with a random number. Logs are one history as far as these agree.
+    pub fn starts(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.lasting.lineage.0.iter().map(|(version, nonce)| (*version, *nonce as u64))
     }
 
     pub(crate) fn swap(&self, version: u64) -> Option<Arc<Swap>> {
@@ -331,15 +392,32 @@ impl History {
 
     /// What the table was when it had this load, if its columns have been changed since.
     pub fn as_loaded(&self, table: &str, load_id: &str) -> Option<Definition> {
-        let (id, loaded) = (self.latest().tables.get(table)?.id, self.receipt(table, load_id)?.version);
-        let (_, former) = self.lasting.former.range((id, loaded + 1)..=(id, u64::MAX)).next()?;
+        let id = self.latest().tables.get(table)?.id;
+        let former = self.lasting.as_loaded(id, &self.receipt(table, load_id)?)?;
         Some(Definition { name: table.into(), ..former.clone() })
     }
 
-    /// Whether a view that was first made just after version `since` has been made again, as far as the history shows.
-    pub fn is_made_again(&self, view: &str, since: u64) -> bool {
-        let times = self.after(since).filter(|version| version.view.as_deref() == Some(view)).count();
-        times > usize::from(since >= self.oldest())
+    /// Whether the view is the one that the statement with this id added. `None` if that cannot be told.
+    pub fn is_view_of(&self, view: &str, statement_id: &str) -> Option<bool> {
+        self.makers.views.get(view).map(|nonce| *nonce == nonce_of(statement_id))
+    }
+
+    /// The id of the table that the statement with this id made empty, unless that has been dropped.
+    pub fn table_made_by(&self, statement_id: &str) -> Option<u64> {
+        let wanted = nonce_of(statement_id);
+        self.makers.tables.iter().find(|(_, nonce)| **nonce == wanted).map(|(id, _)| *id)
+    }
+
+    /// Whether the maker of every table that is later than this version is known.
+    pub fn knows_makers_after(&self, version: u64) -> bool {
+        self.makers.known_after <= version
+    }
+
+    /// Whether the table has had no load, and no other columns, since the load that made it.
+    pub fn is_as_made(&self, table_id: u64) -> bool {
+        let mut receipts = self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX));
+        receipts.all(|(_, receipt)| receipt.version <= table_id)
+            && self.lasting.former.range((table_id, table_id + 1)..=(table_id, u64::MAX)).next().is_none()
     }
 
     /// Whether the table still has its name, and has had no change but its maker's.
@@ -352,16 +430,17 @@ impl History {
             let revisions = self.after(since).filter_map(|version| version.revision.as_deref());
             revisions.filter(|it| it.table_id == *id && it.load_id.is_none()).count() <= usize::from(corrects)
         };
-        self.receipts_of(*id, u64::MAX).count() == own_loads
+        self.receipts_of(*id).count() == own_loads
             && table.retention.is_none()
             && (table.last_loads[0] == *mark || changing.is_some_and(is_own_change))
     }
 
-    /// Of the loads that a table had by some version.
-    pub fn receipts_of(&self, table_id: u64, version: u64) -> impl Iterator<Item = RestoredReceipt> {
-        let receipts = self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX));
-        let earlier = receipts.filter(move |(_, receipt)| receipt.version <= version);
-        earlier.map(|(&(_, id), &Receipt { rows, digest, .. })| RestoredReceipt { id, rows, digest })
+    /// Of a table's loads, each with what the table then was, if its columns have been changed since.
+    pub fn receipts_of(&self, table_id: u64) -> impl Iterator<Item = (RestoredReceipt, Option<&Definition>)> {
+        self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX)).map(move |(&(_, id), receipt)| {
+            let Receipt { rows, digest, .. } = *receipt;
+            (RestoredReceipt { id, rows, digest }, self.lasting.as_loaded(table_id, receipt))
+        })
     }
 
     /// This history, and what has been read from the log since.
@@ -382,6 +461,7 @@ impl History {
     fn push(&mut self, entry: Entry) {
         let entry = Entry { change: entry.change.updated(), ..entry };
         let before = self.latest().clone();
+        self.makers.note(&entry, &before);
         let mut snapshot = Snapshot::clone(&before);
         snapshot.apply(&entry.change);
         let Snapshot { version, tables, .. } = &snapshot;
@@ -399,11 +479,8 @@ impl History {
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
             }
-            Change::Receipts { load_id, receipts } => {
-                for &RestoredReceipt { id, rows, digest } in receipts {
-                    let receipt = Receipt { rows, version: *version, digest };
-                    self.lasting.receipts.entry((awaiting(load_id), id)).or_insert(receipt);
-                }
+            Change::Receipts { load_id, receipts, former } => {
+                self.lasting.restore(awaiting(load_id), *version, receipts, former)
             }
             _ => {}
         }
@@ -418,10 +495,10 @@ impl History {
             self.lasting.remember(table.id, *version, table.definition());
         }
         if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
-            self.lasting.retain_former(|id, _| tables.values().any(|table| table.id == id));
             // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
-            self.lasting
-                .retain_receipts(|id, _| id > *version || tables.values().any(|table| table.id == id));
+            let stays = |id| id > *version || tables.values().any(|table| table.id == id);
+            self.lasting.retain_former(|id, _| stays(id));
+            self.lasting.retain_receipts(|id, _| stays(id));
         }
         let swap = Swap::in_change(&entry.change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));
@@ -437,10 +514,6 @@ impl History {
             gap,
             swap,
             revision,
-            view: match &entry.change {
-                Change::CreateView { name, .. } => Some(name.as_str().into()),
-                _ => None,
-            },
         });
     }
 
@@ -493,7 +566,8 @@ impl History {
         let snapshot = self.at(version).filter(|_| version > self.oldest())?;
         let mut lasting = self.lasting.clone();
         lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
-        lasting.retain_former(|_, until| until <= snapshot.version);
+        // Those that were restored, ahead of their table, are filed under the version after the one that brought them.
+        lasting.retain_former(|id, until| until - u64::from(id >= until) <= snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }

@@ -2,17 +2,29 @@
 //!
 //! A clock that is wrong may also date the rows, as it does those of `query_history`, and they then seem to bear it out. So
 //! it is checked twice, and the earliest reading counts: against the steady clock, and against the workers' machines.
+//!
+//! A steady clock begins again with its process, so each node keeps the time that it believes in its folder. To a node that starts,
+//! the time for which it was down is then a jump, since nothing tells the two apart.
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use ballpark_storage::replace_file;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Coordinator;
+use crate::copies::with;
+use crate::{Coordinator, WorkerNode};
 
+const FILE: &str = "clock";
+/// Well within the largest step, so that a restart is no jump.
+const KEEP_EVERY: Duration = Duration::from_secs(600);
 const HOSTS_ASKED: usize = 7;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// A larger step of the wall clock is a jump.
@@ -26,24 +38,70 @@ fn wall_time() -> Duration {
 }
 
 /// A wall clock that follows a jump ahead only once that has lasted.
-pub(crate) struct Clock {
+struct Clock {
     believed: (Duration, Instant),
-    jumped_at: Option<Instant>,
+    /// For how long a jump had lasted, and when.
+    jump: Option<(Duration, Instant)>,
 }
 
+/// What outlasts a restart: the time that is believed, and for how long a jump has lasted.
+type Kept = (Duration, Duration);
+
 impl Clock {
-    pub fn new() -> Self {
-        Self { believed: (wall_time(), Instant::now()), jumped_at: None }
+    fn resume((believed, lasted): Kept, now: Instant) -> Self {
+        Self { believed: (believed, now), jump: Some((lasted, now)) }
+    }
+
+    fn kept(&self, now: Instant) -> Kept {
+        let until_now = |(then, at): (Duration, Instant)| then + (now - at);
+        (until_now(self.believed), self.jump.map(until_now).unwrap_or_default())
     }
 
     fn read(&mut self, wall: Duration, now: Instant) -> Duration {
-        let expected = self.believed.0 + (now - self.believed.1);
-        if wall.abs_diff(expected) > LARGEST_STEP && now - *self.jumped_at.get_or_insert(now) < BELIEVED_AFTER
-        {
+        let (expected, lasted) = self.kept(now);
+        if wall.abs_diff(expected) > LARGEST_STEP && lasted < BELIEVED_AFTER {
+            self.jump = Some((lasted, now));
             return wall.min(expected);
         }
-        *self = Self { believed: (wall, now), jumped_at: None };
+        *self = Self { believed: (wall, now), jump: None };
         wall
+    }
+}
+
+/// A node's [`Clock`], and the folder in which it is kept.
+pub(crate) struct KeptClock {
+    dir: PathBuf,
+    clock: Mutex<Clock>,
+}
+
+impl KeptClock {
+    /// A file that is damaged says nothing.
+    pub fn open(dir: &Path) -> Self {
+        let bytes = std::fs::read(dir.join(FILE)).unwrap_or_default();
+        let sound =
+            bytes.split_first_chunk().filter(|(sum, body)| xxh3_64(body) == u64::from_le_bytes(**sum));
+        let kept = sound.and_then(|(_, body)| postcard::from_bytes(body).ok());
+        let clock = Clock::resume(kept.unwrap_or((wall_time(), Duration::ZERO)), Instant::now());
+        Self { dir: dir.into(), clock: Mutex::new(clock) }
+    }
+
+    fn read(&self) -> Duration {
+        self.clock.lock().read(wall_time(), Instant::now())
+    }
+
+    /// For as long as the node runs, from when it is known to be in its own cluster.
+    pub async fn keep(&self) {
+        loop {
+            self.read();
+            let body = postcard::to_stdvec(&self.clock.lock().kept(Instant::now())).unwrap_or_default();
+            let (dir, bytes) = (self.dir.clone(), [&xxh3_64(&body).to_le_bytes()[..], &body].concat());
+            if let Ok(Err(error)) =
+                tokio::task::spawn_blocking(move || replace_file(&dir, FILE, &bytes)).await
+            {
+                tracing::debug!(%error, "could not note the time");
+            }
+            sleep(KEEP_EVERY).await;
+        }
     }
 }
 
@@ -55,8 +113,8 @@ impl Request for AskTime {
     type Reply = Duration;
 }
 
-pub(crate) fn routes(router: Router) -> Router {
-    router.call(|AskTime| async { Ok(wall_time()) })
+pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    router.call(with(node, |node, AskTime| async move { Ok(node.clock.read()) }))
 }
 
 impl Coordinator {
@@ -68,7 +126,7 @@ impl Coordinator {
         let asked = asked.map(|worker| timeout(ANSWER_WITHIN, self.peers.call(&worker.address, &AskTime)));
         let times =
             join_all(asked.collect_vec()).await.into_iter().flatten().flatten().sorted().collect_vec();
-        let own = self.clock.lock().read(wall_time(), Instant::now());
+        let own = self.clock.read();
         Some(own.min(times[times.len().checked_sub(1)? / 2]))
     }
 }
@@ -80,12 +138,23 @@ mod tests {
     #[test]
     fn a_jump_ahead_is_believed_only_once_it_has_lasted() {
         let (hours, began) = (|count: u64| Duration::from_secs(count * 3600), Instant::now());
-        let mut clock = Clock { believed: (hours(1000), began), jumped_at: None };
+        let mut clock = Clock { believed: (hours(1000), began), jump: None };
         let mut read = |wall, after| clock.read(hours(wall), began + hours(after));
         assert_eq!(read(5, 1), hours(5));
         assert_eq!(read(1002, 2), hours(1002));
         assert_eq!(read(9003, 3), hours(1003));
         assert_eq!(read(9026, 26), hours(1026));
         assert_eq!(read(9027, 27), hours(9027));
+    }
+
+    #[test]
+    fn a_jump_lasts_only_while_its_node_runs() {
+        let (hours, began) = (|count: u64| Duration::from_secs(count * 3600), Instant::now());
+        let mut kept = (hours(1000), Duration::ZERO);
+        for (wall, believed) in [(9000, 1010), (9500, 1020), (9900, 9910)] {
+            let mut clock = Clock::resume(kept, began);
+            assert_eq!(clock.read(hours(wall + 10), began + hours(10)), hours(believed));
+            kept = clock.kept(began + hours(10));
+        }
     }
 }

@@ -11,7 +11,6 @@ use ballpark_catalog::{Backend, Catalog, Settings, Signer};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
-use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -19,7 +18,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::history::{self, History};
-use crate::clock::Clock;
+use crate::clock::KeptClock;
 use crate::copies::Whereabouts;
 use crate::{access, exact, load, membership, projection, query, reachability, upkeep, witness};
 
@@ -66,7 +65,7 @@ pub struct Coordinator {
     pub(crate) allow_one_host: bool,
     pub(crate) allowances: access::Allowances,
     pub(crate) arrivals: membership::Arrivals,
-    pub(crate) clock: Mutex<Clock>,
+    pub(crate) clock: KeptClock,
     pub(crate) witnesses: witness::Witnesses,
     pub(crate) doubts: witness::Doubts,
     pub(crate) marks: witness::MarksFile,
@@ -116,7 +115,7 @@ impl Coordinator {
             allow_one_host: *allow_one_host,
             allowances: access::Allowances::default(),
             arrivals: membership::Arrivals::default(),
-            clock: Mutex::new(Clock::new()),
+            clock: KeptClock::open(dir),
             witnesses: witness::Witnesses::default(),
             doubts,
             marks: witness::MarksFile::open(dir),
@@ -172,6 +171,7 @@ impl Coordinator {
         tokio::select! {
             () = self.stay_caught_up() => Ok(()),
             () = self.make_offers() => Ok(()),
+            () = self.clock.keep() => Ok(()),
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),

@@ -30,6 +30,8 @@ pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{QueryRequest, RunningQuery, State, Unread, Update};
-pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus, ViewsToRestore};
+pub use upkeep::{
+    BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, UpkeepOptions, UpkeepStatus, ViewsToRestore,
+};
 pub use witness::has_marks;
 pub use worker::{WorkerNode, WorkerOptions};

@@ -47,6 +47,7 @@ pub struct WorkerNode {
     pub(crate) cache: Cache,
     pub(crate) mirror: Mirror,
     pub(crate) marks: witness::MarksFile,
+    pub(crate) clock: clock::KeptClock,
     pub(crate) peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
@@ -77,6 +78,7 @@ impl WorkerNode {
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
             mirror: Mirror::new(dir.join("catalog")),
             marks: witness::MarksFile::open(&dir),
+            clock: clock::KeptClock::open(&dir),
             tasks: task::Tasks::new(&peers, pool, &dir, shuffle_memory),
             peers,
             copies: copies::Copies::default(),
@@ -104,7 +106,7 @@ impl WorkerNode {
         router = correct::worker_routes(router, self);
         router = projection::worker_routes(router, self);
         router = witness::routes(router, self);
-        router = clock::routes(router);
+        router = clock::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);
         router = exact::routes(router, self.clone());

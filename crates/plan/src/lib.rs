@@ -32,7 +32,7 @@ pub use sql::order::Outline;
 pub use sql::{
     Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, make_printable,
     may_name, names_in, plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled,
-    stored_type_named, type_name, wishes,
+    stored_type_named, type_name, wishes, with_units,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
-use ballpark_cluster::{BackedUpTable, Backup, ViewsToRestore};
+use ballpark_cluster::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
 use ballpark_storage::{SegmentId, Store};
@@ -54,8 +54,8 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
         let backup: Backup =
             client.ask_any(Method::GET, &["backup"]).await?.json().await.map_err(Error::bug)?;
         // A cluster that was lost and started afresh must not replace the only copy of what it had.
-        if earlier.as_ref().is_some_and(|it| it.cluster != backup.cluster || it.snapshot > backup.snapshot) {
-            let what = "a backup of another cluster, or of a later snapshot";
+        if earlier.as_ref().is_some_and(|earlier| !backup.follows(earlier)) {
+            let what = "a backup of another cluster or another copy of this one, or of a later snapshot";
             return Err(Error::user(
                 "other_cluster",
                 format!("{} has {what}; choose another", dir.display()),
@@ -179,6 +179,10 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     // Before any rows, so that what was closed is never open.
     if names.is_empty() {
         client.ask_any_with(Method::PUT, &["access"], |request| request.json(&access)).await?;
+        // A cluster that is closed by default takes none of those grants, and its default readers may be others.
+        for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
+            closed.entry(name.clone()).or_insert_with(|| readers.clone());
+        }
     }
     closed.retain(|name, _| names.is_empty() || names.contains(name));
     if !closed.is_empty() {
@@ -186,12 +190,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     }
     if names.is_empty() && !views.is_empty() {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
-        let views = ViewsToRestore { views: views.clone(), unread: unread.collect() };
-        let reply = client.ask_any_with(Method::PUT, &["access", "views"], |request| request.json(&views));
-        for name in reply.await?.json::<Vec<String>>().await.map_err(Error::bug)? {
-            let why = "it reads something of this cluster's own that is closed";
-            eprintln!("warning: the view {} is restored closed, since {why}", super::printable_lines(&name));
-        }
+        let views = ViewsToRestore { views: views.clone(), unread: unread.collect(), restored: None };
+        warn_closed(
+            close_views(client, views).await?,
+            "it reads something of this cluster's own that is closed",
+        );
     }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
@@ -209,9 +212,14 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         // Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
         let identity = xxh3_64(format!("{:?}", (&definition.name, &table.receipts)).as_bytes());
         let load_id = format!("{} {identity:016x}", Backup::LOAD_ID);
-        for receipts in table.receipts.chunks(RECEIPTS_AT_ONCE) {
+        let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
+            let some = |receipts: &[String]| FormerLoads { table: table.clone(), receipts: receipts.into() };
+            receipts.chunks(RECEIPTS_AT_ONCE).map(some).map(ReceiptsToRestore::Former)
+        });
+        let all = table.receipts.chunks(RECEIPTS_AT_ONCE).map(|some| ReceiptsToRestore::Any(some.into()));
+        for receipts in Vec::from_iter(former.chain(all)) {
             let path = ["loads", &load_id, "receipts"];
-            client.ask_any_with(Method::PUT, &path, |request| request.json(receipts)).await?;
+            client.ask_any_with(Method::PUT, &path, |request| request.json(&receipts)).await?;
         }
         let load = Load {
             table: definition.name.clone(),
@@ -246,7 +254,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             thousands(loaded.rows),
             super::printable_lines(&definition.name)
         );
-        if let Some(retention) = &table.retention {
+        if let Some(retention) = table.retention.as_deref().map(ballpark_plan::with_units) {
             client
                 .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&definition.name)))
                 .await?;
@@ -280,7 +288,32 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             );
         }
     }
-    restore_views(client, views, admins_views.as_ref()).await
+    if views.is_empty() {
+        return Ok(());
+    }
+    // Asked before, so that such a view is never open, and after, for what was changed in between.
+    let mut restored = BTreeSet::from_iter(tables.into_iter().map(|table| table.definition.name));
+    let asking =
+        |restored| ViewsToRestore { views: views.clone(), unread: BTreeSet::new(), restored: Some(restored) };
+    let mut tampered = close_views(client, asking(restored.clone())).await?;
+    restored.extend(restore_views(client, views.clone(), admins_views.as_ref()).await?);
+    tampered.extend(close_views(client, asking(restored)).await?);
+    warn_closed(
+        tampered,
+        "it reads something closed together with something that is not as the backup has it",
+    );
+    Ok(())
+}
+
+async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {
+    let reply = client.ask_any_with(Method::PUT, &["access", "views"], |request| request.json(&views));
+    reply.await?.json().await.map_err(Error::bug)
+}
+
+fn warn_closed(views: BTreeSet<String>, why: &str) {
+    for name in views {
+        eprintln!("warning: the view {} is restored closed, since {why}", super::printable_lines(&name));
+    }
 }
 
 /// Each batch would otherwise be sent with the whole dictionary of each of its columns.
@@ -288,13 +321,13 @@ fn compacted(batch: &RecordBatch) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new(batch.schema(), batch.columns().iter().map(ballpark_memory::compact).collect())?)
 }
 
-/// A view can be made only after those that it reads, so each round makes the ones that can be made.
+/// A view can be made only after those that it reads, so each round makes the ones that can be made. Returns their names.
 async fn restore_views(
     client: &Client,
     views: BTreeMap<String, String>,
     admins: Option<&BTreeSet<String>>,
-) -> Result<()> {
-    let mut waiting = Vec::from_iter(views);
+) -> Result<Vec<String>> {
+    let (mut waiting, mut made) = (Vec::from_iter(views), Vec::new());
     loop {
         let mut refused = Vec::new();
         for (name, sql) in &waiting {
@@ -305,7 +338,7 @@ async fn restore_views(
             };
             match client.execute(format!("{author}CREATE VIEW {} AS {sql}", quoted(name))).await {
                 Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
-                made => made?,
+                outcome => outcome.map(|()| made.push(name.clone()))?,
             }
         }
         if refused.len() == waiting.len() {
@@ -316,7 +349,7 @@ async fn restore_views(
                     super::printable_lines(format!("{name} is not restored: {error}"))
                 )
             });
-            return Ok(());
+            return Ok(made);
         }
         waiting = refused.into_iter().map(|(view, _)| view).collect();
     }

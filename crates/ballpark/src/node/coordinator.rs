@@ -167,11 +167,13 @@ impl CoordinatorCommand {
                 std::future::pending().await
             };
             // SIGTERM waits for queries and loads to end. Ctrl-C does not.
-            tokio::select! {
+            let served = tokio::select! {
                 served = ballpark_server::serve(clients, coordinator.clone(), tokens, oidc, tls, shutdown.clone()) => served,
                 interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
                 never = ready => never,
-            }
+            };
+            coordinator.hand_over_history().await;
+            served
         };
         let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
         until_stopped(&shutdown, KEEP_FREED, async {

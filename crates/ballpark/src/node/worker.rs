@@ -86,7 +86,11 @@ impl WorkerCommand {
 
         let shutdown = CancellationToken::new();
         let joining = worker.belong(&join, announce_ready);
-        let joining = async { shutdown.run_until_cancelled(joining).await.unwrap_or(Ok(())) };
+        let joining = async {
+            shutdown.run_until_cancelled(joining).await.transpose()?;
+            worker.take_leave(&join).await;
+            Ok(())
+        };
         let serving = worker.run(listener, &credentials, shutdown.clone());
         let keep_freed = if crowded { KEEP_FREED_IF_CROWDED } else { KEEP_FREED };
         until_stopped(&shutdown, keep_freed, async { tokio::try_join!(serving, joining).map(drop) }).await

@@ -383,6 +383,22 @@ impl Log for Etcd {
         let most = self.members.len() / 2 + 1;
         answers.filter(|&has_none| std::future::ready(has_none)).take(most).count().await == most
     }
+
+    async fn has_a_silent_leader(&self, within: Duration) -> bool {
+        let ask = async |member: &MaintenanceClient| {
+            let status = timeout(within, member.clone().status()).await.ok()?.ok()?;
+            Some((member.clone(), status.header()?.member_id(), status.leader()))
+        };
+        let (heard, ()) = tokio::join!(join_all(self.statuses.iter().map(ask)), tokio::time::sleep(within));
+        let heard = Vec::from_iter(heard.into_iter().flatten());
+        if heard.len() == self.statuses.len() {
+            return false;
+        }
+        // They may have chosen another meanwhile.
+        let again = join_all(heard.iter().map(|(member, ..)| ask(member))).await.into_iter().flatten();
+        2 * again.filter(|(.., leader)| heard.iter().all(|(_, id, _)| id != leader)).count()
+            > self.members.len()
+    }
 }
 
 /// Of the keys and values that a transaction's reads found.

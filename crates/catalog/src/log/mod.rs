@@ -35,6 +35,11 @@ pub trait Log: Send + Sync {
     async fn has_no_leader(&self, _within: Duration) -> bool {
         false
     }
+
+    /// Whether most of its members still follow one that has not answered for that long.
+    async fn has_a_silent_leader(&self, _within: Duration) -> bool {
+        false
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -206,21 +206,100 @@ async fn restored_receipts_outlast_a_checkpoint_from_the_middle_of_their_restore
         .await
         .unwrap();
     let receipts = vec![RestoredReceipt { id: xxh3_128(b"monday"), rows: 5, digest: 0 }];
-    let middle =
-        catalog.commit(Change::Receipts { load_id: "restore".into(), receipts }).await.unwrap().version;
+    let middle = catalog
+        .commit(Change::Receipts {
+            load_id: "restore".into(),
+            receipts,
+            former: Some(table(DataType::Int32)),
+        })
+        .await
+        .unwrap()
+        .version;
     catalog.commit(Change::DropTable { name: "other".into() }).await.unwrap();
     catalog.commit(load(&catalog, Some("restore"), &segment(5, &[0, 2]))).await.unwrap();
     catalog.forget_unread(Duration::ZERO, Some(middle)).await.unwrap();
     let catalog = open(&dir).await.unwrap();
     assert_eq!((catalog.oldest(), catalog.receipt("t", "monday").map(|it| it.rows)), (middle, Some(5)));
+    assert_eq!(catalog.referenced().as_loaded("t", "monday"), Some(table(DataType::Int32)));
+    assert_eq!(catalog.referenced().as_loaded("t", "restore"), None);
 }
 
 #[tokio::test]
 async fn a_load_that_has_been_withdrawn_does_not_go_in() {
     let (_dir, catalog) = cluster().await;
     let late = load(&catalog, Some("late"), &segment(5, &[0, 2]));
-    catalog.settle(Some("late")).await.unwrap();
+    catalog.settle("late").await.unwrap();
     assert_eq!(catalog.commit(late).await.unwrap_err().code, "cancelled");
+}
+
+#[tokio::test]
+async fn a_statement_is_known_by_what_it_made_after_its_entry_has_gone_and_can_be_withdrawn() {
+    let (_dir, catalog) = cluster().await;
+    let create = Change::CreateTable(table(DataType::Int64));
+    catalog.settle("late").await.unwrap();
+    assert_eq!(catalog.commit_as(create.clone(), Some("late")).await.unwrap_err().code, "cancelled");
+    let id = catalog.commit_as(create, Some("ours")).await.unwrap().version;
+    catalog.commit(Change::Sweep { horizon: 0 }).await.unwrap();
+    catalog.forget_older_than(Duration::ZERO).await.unwrap();
+    assert!(catalog.oldest() > id);
+    assert_eq!(["ours", "late"].map(|it| catalog.referenced().table_made_by(it)), [Some(id), None]);
+}
+
+/// A refusal would have the files of a committed load cleared away.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_checkpoints_overtake_is_never_refused() {
+    let (dir, catalog) = cluster().await;
+    let other = open(&dir).await.unwrap();
+    let committing = async {
+        for _ in 0..200 {
+            let outcome = catalog.commit(Change::Sweep { horizon: 0 }).await;
+            assert!(outcome.as_ref().err().is_none_or(Error::is_transient), "{:?}", outcome.err());
+        }
+    };
+    let overtaking = async {
+        loop {
+            _ = other.commit(Change::Sweep { horizon: 0 }).await;
+            _ = tokio::join!(
+                other.forget_older_than(Duration::ZERO),
+                catalog.forget_older_than(Duration::ZERO)
+            );
+        }
+    };
+    tokio::select! { () = committing => {}, () = overtaking => {} }
+}
+
+/// Its members name a leader, which answers nobody.
+struct Deaf;
+
+#[async_trait]
+impl Log for Deaf {
+    async fn read(&self, _: u64) -> Result<Tail> {
+        std::future::pending().await
+    }
+
+    async fn append(&self, _: u64, _: &[u8]) -> Result<()> {
+        std::future::pending().await
+    }
+
+    async fn checkpoint(&self, _: u64, _: &[u8]) -> Result<()> {
+        std::future::pending().await
+    }
+
+    async fn is_in_sight(&self, _: Duration) -> bool {
+        std::future::pending().await
+    }
+
+    async fn has_a_silent_leader(&self, _: Duration) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_may_leave_does_not_wait_for_a_leader_that_hears_nothing() {
+    let catalog = Catalog::over(Box::new(Deaf));
+    catalog.standing().watch();
+    let reading = tokio::time::timeout(Duration::from_secs(60), catalog.latest_in_a_hurry(false));
+    assert_eq!(reading.await.expect("it waits").unwrap_err().code, "catalog_unavailable");
 }
 
 /// Loses, in turn, a request and a reply.

@@ -3,12 +3,14 @@
 //! It is an ordinary table, so it has copies, is backed up, and can grow to any size. But a load for each query
 //! would cost more than the query. So a coordinator appends to a file of its own, and loads that file every few
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
+//! A coordinator that is stopped may never be back, so it hands its files to another.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, BufRead, BufReader, Write as _};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{RecordBatch, new_null_array};
@@ -19,6 +21,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Statement, Write};
 use ballpark_storage::stored_schema;
 use ballpark_transport::{Request, Router};
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
@@ -28,6 +31,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::copies::{blocking, with};
 use crate::{Coordinator, LoadRequest, Rows};
 
 /// A crash loses no more than this much of the record.
@@ -43,6 +47,11 @@ const MOST_STATEMENT_BYTES: usize = 16 << 10;
 const MOST_ERROR_BYTES: usize = 2 << 10;
 const BATCH_BYTES: usize = 4 << 20;
 const OPEN_FILE: &str = "open";
+/// One that is handed over is written beside the folder first, since all that is in there gets loaded.
+const DRAFT: &str = "history.draft";
+/// A larger file is loaded, and not handed over.
+const MOST_HANDED_BYTES: u64 = 32 << 20;
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 
 /// A row of the table.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -103,12 +112,14 @@ pub(crate) struct History {
     /// Held by whoever writes or renames the open file.
     file: Mutex<()>,
     loading: tokio::sync::Mutex<()>,
+    /// It then takes no other's files. Two that passed one to and fro could both remove it.
+    is_stopping: AtomicBool,
 }
 
 impl History {
     pub fn new(dir: &Path) -> Arc<Self> {
-        let (unwritten, news, file, loading) = Default::default();
-        Arc::new(Self { dir: dir.join("history"), unwritten, news, file, loading })
+        let (unwritten, news, file, loading, is_stopping) = Default::default();
+        Arc::new(Self { dir: dir.join("history"), unwritten, news, file, loading, is_stopping })
     }
 
     /// Blocks. What cannot be written is kept for the next time.
@@ -138,6 +149,20 @@ impl History {
         fs::set_permissions(&self.dir, Permissions::from_mode(0o700))
     }
 
+    /// Blocks.
+    fn adopt(&self, HandOver { id, lines }: HandOver) -> Result<()> {
+        let _file = self.file.lock();
+        if self.is_stopping.load(SeqCst) {
+            return Err(Error::transient("unreachable", "it is stopping too"));
+        }
+        self.make_folder()?;
+        let draft = self.dir.with_file_name(DRAFT);
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(&lines).and_then(|()| file.sync_all())?;
+        fs::rename(draft, self.dir.join(id.to_string()))?;
+        Ok(File::open(&self.dir)?.sync_all()?)
+    }
+
     /// Blocks. Closes the open file, and returns all that are yet to be loaded.
     fn seal(&self) -> io::Result<Vec<PathBuf>> {
         self.write()?;
@@ -160,12 +185,62 @@ impl Request for LoadHistory {
     type Reply = ();
 }
 
+#[derive(Serialize, Deserialize)]
+struct HandOver {
+    /// The file's name.
+    id: uuid::Uuid,
+    lines: Bytes,
+}
+
+impl Request for HandOver {
+    const METHOD: &'static str = "hand_over_history";
+    type Reply = ();
+}
+
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    let coordinator = coordinator.clone();
-    router.call(move |LoadHistory| coordinator.clone().load_history_aside())
+    router
+        .call(with(coordinator, |coordinator, LoadHistory| coordinator.load_history_aside()))
+        .call(with(coordinator, |coordinator, file: HandOver| {
+            blocking(move || coordinator.history_log.adopt(file))
+        }))
 }
 
 impl Coordinator {
+    /// Comes after the last client has left. What nobody takes stays in this one's folder, for its next start.
+    pub async fn hand_over_history(&self) {
+        self.history_log.is_stopping.store(true, SeqCst);
+        let others = self.others();
+        let handing = async {
+            let _loading = self.history_log.loading.lock().await;
+            let history = self.history_log.clone();
+            for path in blocking(move || Ok(history.seal()?)).await? {
+                let id = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+                match id.filter(|_| fs::metadata(&path).is_ok_and(|it| it.len() <= MOST_HANDED_BYTES)) {
+                    Some(id) => {
+                        self.hand_to_any(&others, HandOver { id, lines: fs::read(&path)?.into() }).await?
+                    }
+                    None => self.load_history_file(&path).await?,
+                }
+                fs::remove_file(path)?;
+            }
+            Ok::<_, Error>(())
+        };
+        if !others.is_empty() && !matches!(timeout(HAND_OVER_WITHIN, handing).await, Ok(Ok(()))) {
+            tracing::warn!(
+                "the last of the history of queries stays here until this coordinator is started again"
+            );
+        }
+    }
+
+    async fn hand_to_any(&self, others: &[String], file: HandOver) -> Result<()> {
+        for other in others.iter().filter(|other| !self.peers.is_silent(other)) {
+            if self.peers.call(other, &file).await.is_ok() {
+                return Ok(());
+            }
+        }
+        Err(Error::transient("unreachable", "no other coordinator is serving"))
+    }
+
     pub fn record(&self, entry: HistoryEntry) {
         let mut unwritten = self.history_log.unwritten.lock();
         if unwritten.len() >= MOST_UNWRITTEN {

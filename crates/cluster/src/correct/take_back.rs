@@ -1,6 +1,6 @@
 //! Taking back what a PostgreSQL client's transaction has added. Others could see it meanwhile, and nothing of theirs may go with it.
 
-use ballpark_catalog::{Change, History, OwnTable, Snapshot, View};
+use ballpark_catalog::{Change, History, OwnTable, Snapshot};
 use ballpark_error::{Error, Result};
 
 use crate::Coordinator;
@@ -14,18 +14,31 @@ impl Coordinator {
         self.drop_if(Change::DropTable { name: own.name().clone() }, |history| history.has_only(own)).await
     }
 
-    /// It was not there at version `since`, and may never have been made.
-    pub async fn take_back_view(&self, name: &str, view: &View, since: u64) -> Result<()> {
-        if !self.catalog.known().views.contains_key(name) {
-            self.catalog.settle(None).await?;
+    /// Of a table that the statement with this id, begun after version `since`, may have made empty.
+    pub async fn take_back_empty_table(&self, name: &str, statement_id: &str, since: u64) -> Result<()> {
+        self.catalog.settle(statement_id).await?;
+        let history = self.catalog.referenced();
+        match history.table_made_by(statement_id) {
+            Some(id) => self.take_back_table(&OwnTable::new(name, id, None)).await,
+            None if history.knows_makers_after(since) || !history.latest().tables.contains_key(name) => {
+                Ok(())
+            }
+            None => Err(Error::user("table_changed", "it cannot be told who made it")),
         }
-        if !self.catalog.latest().await?.views.contains_key(name) {
+    }
+
+    /// Unless the statement with this id `has_succeeded`, it may never have made the view.
+    pub async fn take_back_view(&self, name: &str, statement_id: &str, has_succeeded: bool) -> Result<()> {
+        if !has_succeeded {
+            self.catalog.settle(statement_id).await?;
+        }
+        let is_own = |history: &History| history.is_view_of(name, statement_id);
+        if !self.catalog.latest().await?.views.contains_key(name)
+            || !has_succeeded && is_own(&self.catalog.referenced()) == Some(false)
+        {
             return Ok(());
         }
-        let is_same = |history: &History| {
-            history.latest().views.get(name) == Some(view) && !history.is_made_again(name, since)
-        };
-        self.drop_if(Change::DropView { name: name.into() }, is_same).await
+        self.drop_if(Change::DropView { name: name.into() }, |history| is_own(history) == Some(true)).await
     }
 
     pub async fn take_back_rows(&self, table: &str, load_id: &str) -> Result<()> {
@@ -49,7 +62,7 @@ impl Coordinator {
         if let Some(found) = find(&*self.catalog.latest().await?) {
             return Ok(Some(found));
         }
-        self.catalog.settle(Some(load_id)).await?;
+        self.catalog.settle(load_id).await?;
         Ok(find(&self.catalog.known()))
     }
 

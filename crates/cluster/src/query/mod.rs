@@ -267,7 +267,11 @@ impl Coordinator {
         caller: &Caller,
     ) -> impl Future<Output = Result<Query>> + use<> {
         let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
-        async move { self.prepare(self.plan_in_time(plan, urgent, admitted, &caller).await?, &caller).await }
+        let id = request.load_id.clone();
+        async move {
+            let statement = self.plan_in_time(plan, urgent, admitted, &caller).await?;
+            self.prepare(statement, id.as_deref(), &caller).await
+        }
     }
 
     /// The job that makes a plan, on a snapshot as the caller sees it.

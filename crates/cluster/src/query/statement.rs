@@ -83,7 +83,12 @@ impl Query {
 }
 
 impl Coordinator {
-    pub(super) async fn prepare(&self, statement: Statement, caller: &Caller) -> Result<Query> {
+    pub(super) async fn prepare(
+        &self,
+        statement: Statement,
+        id: Option<&str>,
+        caller: &Caller,
+    ) -> Result<Query> {
         let (statement, analyze) = match statement {
             Statement::ExplainAnalyze(inner) => (*inner, true),
             other => (other, false),
@@ -106,7 +111,7 @@ impl Coordinator {
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
                 caller.require(Role::Loader, "create tables")?;
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                match self.define(Change::CreateTable(table)).await.map_err(with_advice) {
+                match self.define_as(Change::CreateTable(table), id).await.map_err(with_advice) {
                     Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
                     created => created.map(|_| format!("created {name}"))?,
                 }

@@ -35,7 +35,7 @@ pub struct QueryRequest {
     /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
     #[serde(skip)]
     pub may_leave: bool,
-    /// For the rows that it adds, if it does.
+    /// For the rows that it adds, or the table or view that it makes. It is random.
     #[serde(skip)]
     pub load_id: Option<String>,
 }

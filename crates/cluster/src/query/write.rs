@@ -57,9 +57,11 @@ impl Run {
         match write {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
-            Write::Define { change, outcome } => {
-                coordinator.define(change.clone()).await.map(|()| outcome.clone()).map_err(with_advice)
-            }
+            Write::Define { change, outcome } => coordinator
+                .define_as(change.clone(), self.request.load_id.as_deref())
+                .await
+                .map(|()| outcome.clone())
+                .map_err(with_advice),
             Write::Correct(plan) => {
                 let besides = Besides { has_client: Some(Arc::new(has_client)), ..Besides::default() };
                 let commits = besides.commits.clone();

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballpark_catalog::{
-    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, QUERY_HISTORY, RestoredReceipt, Snapshot,
-    Table, is_staged_by_a_load,
+    AccessChange, BackedUpAccess, Change, Definition, History, PUBLIC, QUERY_HISTORY, RestoredReceipt,
+    Snapshot, Table, is_staged_by_a_load,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -20,6 +20,9 @@ pub struct Backup {
     pub format: u32,
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
+    /// What tells the cluster from a copy of it that has gone its own way: see [`History::starts`]. Older backups do not say.
+    #[serde(default)]
+    pub starts: BTreeMap<u64, String>,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
@@ -42,9 +45,27 @@ pub struct BackedUpTable {
     /// One for each load, which would otherwise count again if it were sent again. Older backups have none.
     #[serde(default)]
     pub receipts: Vec<String>,
+    /// Some of those again, by the columns that the table had for them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<FormerLoads>,
     pub retention: Option<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
+}
+
+/// Loads that went in before their table's columns were changed. A repeat of one is compared in the columns that it had.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FormerLoads {
+    pub table: Definition,
+    pub receipts: Vec<String>,
+}
+
+/// Some of those of a backup's table. The former ones must all come first.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ReceiptsToRestore {
+    Any(Vec<String>),
+    Former(FormerLoads),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,26 +74,52 @@ pub struct ViewsToRestore {
     pub views: BTreeMap<String, String>,
     /// The names that it has closed to everybody, as it does a view that had stopped lending.
     pub unread: BTreeSet<String>,
+    /// Once its tables are in: their names, and those of the views that have been made so far.
+    #[serde(default)]
+    pub restored: Option<BTreeSet<String>>,
 }
 
 impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
     pub const FORMAT: u32 = 9;
+
+    /// Whether that one's snapshot is in this one's past.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.cluster == earlier.cluster
+            && self.snapshot >= earlier.snapshot
+            && (earlier.starts.is_empty() || self.starts.range(..=earlier.snapshot).eq(&earlier.starts))
+    }
 }
 
 impl BackedUpTable {
-    fn of(table: &Table, receipts: impl Iterator<Item = RestoredReceipt>) -> Self {
-        let receipts = receipts
-            .map(|RestoredReceipt { id, rows, digest }| format!("{id:x} {rows:x} {digest:x}"))
-            .collect();
+    fn of(table: &Table, history: &History) -> Self {
+        let (mut receipts, mut former) = (Vec::new(), Vec::<FormerLoads>::new());
+        for (RestoredReceipt { id, rows, digest }, then) in history.receipts_of(table.id) {
+            let receipt = format!("{id:x} {rows:x} {digest:x}");
+            if let Some(then) = then {
+                match former.iter_mut().find(|it| it.table == *then) {
+                    Some(loads) => loads.receipts.push(receipt.clone()),
+                    None => former.push(FormerLoads { table: then.clone(), receipts: vec![receipt.clone()] }),
+                }
+            }
+            receipts.push(receipt);
+        }
         let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
         segments
             .sort_by_cached_key(|info| table.time_column.and_then(|column| info.columns.of(column).range));
         let segments = segments.iter().map(|info| info.id.to_string()).collect();
         let (files, retention) =
             (table.provenance.files.clone().into_iter().collect(), table.retention.clone());
-        Self { definition: table.definition(), rows: table.rows(), files, receipts, retention, segments }
+        Self {
+            definition: table.definition(),
+            rows: table.rows(),
+            files,
+            receipts,
+            former,
+            retention,
+            segments,
+        }
     }
 }
 
@@ -93,6 +140,62 @@ fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
     unsound
 }
 
+/// The views of a backup that would lend something which this cluster had before.
+fn lending_its_own(mut views: BTreeMap<String, String>, now: &Snapshot) -> BTreeSet<String> {
+    views.retain(|name, _| now.require_unused(name).is_ok());
+    let is_closed = |name: &String| {
+        name != QUERY_HISTORY
+            && now.require_unused(name).is_err()
+            && !now.access.readers_of(name).contains(PUBLIC)
+    };
+    let reached = reached_by(&views).into_iter().filter(|(_, names)| names.iter().any(is_closed));
+    reached.map(|(name, _)| name.clone()).collect()
+}
+
+/// Those that read something closed together with something that is not as the backup has it. Whoever decides what a view's
+/// filter reads decides what it shares, and until the view is made nothing keeps a loader from that.
+fn tampered_with(
+    mut views: BTreeMap<String, String>,
+    restored: &BTreeSet<String>,
+    history: &History,
+) -> BTreeSet<String> {
+    let now = history.latest();
+    let is_alike = |name: &String, sql: &String| {
+        now.views
+            .get(name)
+            .is_some_and(|view| restored.contains(name) || view.sql == *sql && view.author().is_none())
+    };
+    views.retain(|name, sql| now.require_unused(name).is_ok() || is_alike(name, sql));
+    let is_other = |name: &&String| match now.tables.get(*name) {
+        Some(table) => *name != QUERY_HISTORY && !(restored.contains(*name) && history.is_as_made(table.id)),
+        None => now.views.contains_key(*name) && !views.contains_key(*name),
+    };
+    let is_closed = |name: &String| {
+        (now.require_unused(name).is_err() || views.contains_key(name))
+            && !now.access.readers_of(name).contains(PUBLIC)
+    };
+    let tampered = reached_by(&views).into_iter().filter(|(view, names)| {
+        (restored.contains(*view) || !now.views.contains_key(*view))
+            && names.iter().filter(is_other).any(|other| names.iter().any(|it| it != other && is_closed(it)))
+    });
+    tampered.map(|(name, _)| name.clone()).collect()
+}
+
+/// All that each view names, by itself or through the others.
+fn reached_by(views: &BTreeMap<String, String>) -> Vec<(&String, BTreeSet<String>)> {
+    let named: BTreeMap<_, _> =
+        views.iter().map(|(name, sql)| (name, ballpark_plan::names_in(sql))).collect();
+    let reached = |view| {
+        let (mut reached, mut waiting) = (BTreeSet::new(), vec![view]);
+        while let Some(next) = waiting.pop() {
+            waiting
+                .extend(named.get(next).into_iter().flatten().filter(|it| reached.insert(String::clone(it))));
+        }
+        (view, reached)
+    };
+    views.keys().map(reached).collect()
+}
+
 impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
         self.snapshot_to_read(false).await?;
@@ -103,7 +206,7 @@ impl Coordinator {
             .tables
             .values()
             .filter(|table| !is_staged_by_a_load(&table.name))
-            .map(|table| BackedUpTable::of(table, history.receipts_of(table.id, snapshot.version)))
+            .map(|table| BackedUpTable::of(table, &history))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names =
@@ -124,6 +227,7 @@ impl Coordinator {
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
+            starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
             views: snapshot.views.iter().map(|(name, view)| (name.clone(), view.sql.clone())).collect(),
             access: snapshot.access.backed_up(),
@@ -147,36 +251,40 @@ impl Coordinator {
 
     /// Comes after the grants, and before any table or view of the backup is made. Whatever the grants say, it closes the views
     /// that nobody could read, and those that would lend something of this cluster's own. It returns the latter.
+    ///
+    /// Asked again with what has been `restored`, it closes and returns those that somebody may have widened meanwhile.
     pub async fn close_views(
         &self,
-        ViewsToRestore { mut views, unread }: ViewsToRestore,
+        ViewsToRestore { views, mut unread, restored }: ViewsToRestore,
     ) -> Result<Vec<String>> {
-        let now = self.catalog.latest().await?;
-        views.retain(|name, _| now.require_unused(name).is_ok());
-        let is_closed = |name: &String| {
-            name != QUERY_HISTORY
-                && now.require_unused(name).is_err()
-                && !now.access.readers_of(name).contains(PUBLIC)
+        self.catalog.latest().await?;
+        let history = self.catalog.referenced();
+        let now = history.latest();
+        unread.retain(|name| views.contains_key(name) && now.require_unused(name).is_ok());
+        let lending = match restored {
+            None => lending_its_own(views, now),
+            Some(restored) => tampered_with(views, &restored, &history),
         };
-        let named = views.iter().map(|(name, sql)| (name, ballpark_plan::names_in(sql))).collect_vec();
-        let mut lending = BTreeSet::new();
-        while let Some((name, _)) = named.iter().find(|(name, names)| {
-            !lending.contains(name) && names.iter().any(|it| lending.contains(it) || is_closed(it))
-        }) {
-            lending.insert(*name);
-        }
-        let relations = views.keys().filter(|name| unread.contains(*name) || lending.contains(name));
-        let relations = relations.cloned().collect_vec();
+        let relations = unread.union(&lending).cloned().collect_vec();
         if !relations.is_empty() {
             let grantees =
                 relations.iter().flat_map(|name| now.access.readers_of(name)).unique().cloned().collect();
             self.define(Change::Access(AccessChange::Grant { relations, grantees, may_read: false })).await?;
         }
-        Ok(lending.into_iter().cloned().collect())
+        Ok(lending.into_iter().collect())
     }
 
     /// Takes some of the `receipts` of a backup's table, for the load that is to restore it.
-    pub async fn restore_receipts(&self, load_id: String, receipts: Vec<String>) -> Result<()> {
+    pub async fn restore_receipts(&self, load_id: String, receipts: ReceiptsToRestore) -> Result<()> {
+        let (receipts, former) = match receipts {
+            ReceiptsToRestore::Any(receipts) => (receipts, None),
+            ReceiptsToRestore::Former(FormerLoads { table, receipts }) => (receipts, Some(table)),
+        };
+        let lacks =
+            |table: &Definition| table.shard_key.max(table.time_column) >= Some(table.schema.fields().len());
+        if former.as_ref().is_some_and(lacks) {
+            return Err(Error::user("bad_backup", "the former columns of a table are damaged"));
+        }
         let read = |text: &String| {
             let (id, rows, digest) =
                 text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
@@ -185,7 +293,7 @@ impl Coordinator {
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
         let receipts =
             receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
-        self.define(Change::Receipts { load_id, receipts }).await
+        self.define(Change::Receipts { load_id, receipts, former }).await
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-pub use self::backup::{BackedUpTable, Backup, ViewsToRestore};
+pub use self::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 use self::readers::Readers;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::{LAPSE, Reach, Snapshot};
 use ballpark_error::Result;
 use ballpark_transport::{Request, Router};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::marks::Marks;
 use crate::copies::with;
@@ -22,6 +22,7 @@ use crate::{Coordinator, WorkerNode};
 const WITH_A_MIRROR_EVERY: Duration = Duration::from_millis(500);
 /// Most workers have none, and there may be thousands.
 const WITHOUT_EVERY: Duration = Duration::from_secs(5);
+const TAKE_LEAVE_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 struct Announce {
@@ -48,13 +49,34 @@ impl Request for Announce {
     type Reply = Heeded;
 }
 
+/// The worker has been told to stop, and so will probably be back.
+#[derive(Serialize, Deserialize)]
+struct Stopping(Join);
+
+impl Request for Stopping {
+    const METHOD: &'static str = "stopping";
+    const WORKERS_MAY_ASK: bool = true;
+    type Reply = ();
+}
+
 pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router.call(with(coordinator, |coordinator, announce: Announce| async move {
-        coordinator.heed(announce).await
-    }))
+    router
+        .call(with(
+            coordinator,
+            |coordinator, announce: Announce| async move { coordinator.heed(announce).await },
+        ))
+        .call(with(coordinator, |coordinator, Stopping(from)| async move { coordinator.note_stop(&from) }))
 }
 
 impl Coordinator {
+    fn note_stop(&self, from: &Join) -> Result<()> {
+        self.require_own(from)?;
+        if let Some(known) = self.catalog.known().workers.get(&from.worker.name) {
+            self.witnesses.stopped.lock().insert(known.name.clone(), (known.joined, Instant::now()));
+        }
+        Ok(())
+    }
+
     async fn heed(&self, Announce { from, mirror, marks, is_copy }: Announce) -> Result<Heeded> {
         let worker = &from.worker;
         self.require_own(&from)?;
@@ -103,10 +125,18 @@ impl WorkerNode {
             self.join(coordinators).await?;
             is_joining.store(false, Relaxed);
             joined();
+            self.clock.keep().await;
             Ok(())
         };
         let announcing = coordinators.iter().map(|address| self.announce_to(address, &is_joining));
         tokio::try_join!(joining, try_join_all(announcing)).map(drop)
+    }
+
+    /// Tells the coordinators that it is stopping, so that changes which need it wait for longer than after a crash.
+    pub async fn take_leave(&self, coordinators: &[String]) {
+        let stopping = Stopping(self.introduction());
+        let telling = coordinators.iter().map(|address| self.peers.call(address, &stopping));
+        _ = timeout(TAKE_LEAVE_WITHIN, join_all(telling)).await;
     }
 
     async fn announce_to(&self, coordinator: &str, is_joining: &AtomicBool) -> Result<()> {

@@ -46,6 +46,8 @@ const LOAD_WITHIN: Duration = Duration::from_secs(20);
 const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
 /// But while witnesses have been lacking for less than this, one is probably restarting, and any change waits for it.
 const RESTART_TAKES: Duration = Duration::from_secs(8);
+/// And for so long after a worker has said that it is stopping, as it does in a rolling restart. A client tries a load for as long.
+const PLANNED_RESTART_TAKES: Duration = Duration::from_secs(60);
 /// How long a snapshot is kept from a query, for its number to be on the witnesses first.
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
@@ -154,6 +156,8 @@ pub(crate) struct Witnesses {
     marked: AtomicU64,
     /// Since when no change could be made safe, and the version at which a worker had last joined by then.
     lacking: Mutex<Option<(Instant, u64)>>,
+    /// When workers said that they were stopping, by name, with the version at which each had started.
+    stopped: Mutex<HashMap<String, (u64, Instant)>>,
 }
 
 impl Coordinator {
@@ -173,9 +177,14 @@ impl Coordinator {
 
     /// Commits a change that brings no rows, and returns once it may be acknowledged.
     pub(crate) async fn define(&self, change: Change) -> Result<()> {
+        self.define_as(change, None).await
+    }
+
+    /// The same, for a statement that a transaction may have to take back by its id.
+    pub(crate) async fn define_as(&self, change: Change, statement_id: Option<&str>) -> Result<()> {
         // A rollback of one of these loses no row and changes no answer or right, so it need not be witnessed.
         let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
-        match self.catalog.commit(change).await {
+        match self.catalog.commit_as(change, statement_id).await {
             Ok(snapshot) if is_layout => {
                 _ = self.make_safe_unless(snapshot.version, |waited| waited > DEFINITION_WITHIN).await;
                 Ok(())
@@ -207,9 +216,20 @@ impl Coordinator {
             let mut lacking = self.witnesses.lacking.lock();
             lacking.take_if(|(_, joined_then)| *joined_then != joined);
             let (since, _) = lacking.get_or_insert((Instant::now(), joined));
-            waited > within && (since.elapsed() > RESTART_TAKES || waited > LOAD_WITHIN)
+            waited > within
+                && (since.elapsed() > RESTART_TAKES || waited > LOAD_WITHIN)
+                && !self.awaits_a_restart(waited)
         };
         self.make_safe_unless(version, is_late).await
+    }
+
+    fn awaits_a_restart(&self, waited: Duration) -> bool {
+        let (snapshot, mut stopped) = (self.catalog.known(), self.witnesses.stopped.lock());
+        stopped.retain(|name, (joined, at)| {
+            at.elapsed() < PLANNED_RESTART_TAKES
+                && snapshot.workers.get(name).is_some_and(|it| it.joined == *joined)
+        });
+        waited < PLANNED_RESTART_TAKES && !stopped.is_empty()
     }
 
     async fn make_safe_unless(&self, version: u64, is_late: impl Fn(Duration) -> bool) -> Result<()> {

@@ -47,7 +47,7 @@ pub use parse::{as_written, make_printable};
 pub use projection::{spelled, wishes};
 pub(crate) use query::{Reference, Typed};
 pub use views::{may_name, names_in, require_writable};
-pub use write::{condition, quoted, stored_type_named};
+pub use write::{condition, quoted, stored_type_named, with_units};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
 pub fn check_limits(sql: &str) -> Result<()> {

@@ -37,6 +37,9 @@ pub fn fixed_setting(name: &str) -> Option<&'static str> {
     FIXED.iter().find(|(fixed, _)| *fixed == name).map(|(_, value)| *value)
 }
 
+/// Each savepoint keeps a copy.
+const LONGEST_VALUE: usize = 100;
+
 pub type Settings = BTreeMap<String, String>;
 
 /// Ballpark's settings among a connection's `options`, which libpq takes from PGOPTIONS.
@@ -94,8 +97,9 @@ enum Command {
         commits: bool,
         chains: bool,
     },
-    /// Nothing is changed after one, so there is nothing to go back to.
-    Savepoint(&'static str),
+    Savepoint(String),
+    Release(String),
+    RollBackTo(String),
     /// With no value, back to the default.
     Set(String, Option<String>),
     Show(String),
@@ -116,13 +120,17 @@ impl Command {
         let tokens: Vec<_> = tokens.collect();
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
             ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
-            ["savepoint", _] => Self::Savepoint("SAVEPOINT"),
-            ["release", ..] => Self::Savepoint("RELEASE"),
-            ["rollback", "to", ..] | ["rollback", _, "to", ..] => Self::Savepoint("ROLLBACK"),
-            [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] => Self::End {
-                commits: ["commit", "end"].contains(verb),
-                chains: rest.ends_with(&["and", "chain"]),
-            },
+            ["savepoint", name] => Self::Savepoint(name.to_string()),
+            ["release", .., name] => Self::Release(name.to_string()),
+            ["rollback", "to", .., name] | ["rollback", _, "to", .., name] => {
+                Self::RollBackTo(name.to_string())
+            }
+            [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] if !rest.contains(&"to") => {
+                Self::End {
+                    commits: ["commit", "end"].contains(verb),
+                    chains: rest.ends_with(&["and", "chain"]),
+                }
+            }
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
                     Some(at) => Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat())),
@@ -234,9 +242,15 @@ impl Session {
                 self.transaction.is_begun = is_begun;
                 outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
             }
-            Command::Savepoint(tag) => {
-                self.transaction.has_savepoint = true;
-                Reply::tag(tag)
+            Command::Savepoint(name) => {
+                self.transaction.set_savepoint(&name, self.settings.clone());
+                Reply::tag("SAVEPOINT")
+            }
+            Command::Release(name) => self.transaction.release(&name).map(|_| Reply::tag("RELEASE"))?,
+            Command::RollBackTo(name) => {
+                self.settings = self.transaction.release(&name)?;
+                self.transaction.set_savepoint(&name, self.settings.clone());
+                Reply::tag("ROLLBACK")
             }
             Command::Set(name, value) => {
                 self.transaction.settings.get_or_insert_with(|| self.settings.clone());
@@ -319,6 +333,9 @@ impl Session {
     fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<String>> {
         match (name, name.strip_prefix("ballpark."), value.filter(|value| *value != "default")) {
             ("all", ..) => self.settings.clear(),
+            (_, Some(_), Some(value)) if value.len() > LONGEST_VALUE => {
+                return Err(Error::user("bad_value", format!("that value is too long for {name}")));
+            }
             (_, Some(own), Some(value)) => {
                 Precision::default().with(own, value)?;
                 self.settings.insert(own.into(), value.into());

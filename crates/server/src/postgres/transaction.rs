@@ -4,22 +4,30 @@
 //! a transaction too, here called a *batch*: if one fails, its client believes that none has happened. So a change runs only if
 //! it can be taken back, or if it ends its batch, so that nothing can fail after it. Others see it meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use ballpark_catalog::{Change, OwnTable, View};
+use ballpark_catalog::{Change, OwnTable};
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
 
+use super::session::Settings;
 use crate::gateway::Gateway;
+
+/// Some drivers set one before each statement, and release none. The oldest are forgotten.
+const MOST_SAVEPOINTS: usize = 1000;
+/// As in PostgreSQL.
+const LONGEST_NAME: usize = 63;
 
 #[derive(Default)]
 pub struct Transaction {
     /// Whether a BEGIN has made it outlast its batch.
     pub is_begun: bool,
-    pub has_savepoint: bool,
+    has_savepoint: bool,
+    /// Each has a name, and Ballpark's settings as they were. Nothing else is changed after one.
+    savepoints: VecDeque<(String, Settings)>,
     /// Ballpark's settings as they were, if it has changed any.
-    pub settings: Option<BTreeMap<String, String>>,
+    pub settings: Option<Settings>,
     /// The oldest first.
     added: Vec<Added>,
     /// Whether it has had a change that cannot be taken back.
@@ -33,11 +41,16 @@ enum Added {
         name: String,
         load_id: String,
     },
+    /// The same of a statement with this id, which began after version `since`.
+    EmptyTable {
+        name: String,
+        statement_id: String,
+        since: u64,
+    },
     View {
         name: String,
-        view: View,
-        /// A version that did not have it.
-        since: u64,
+        statement_id: String,
+        has_succeeded: bool,
     },
     Rows {
         table: String,
@@ -50,7 +63,7 @@ pub enum Effect {
     None,
     NewTable(String),
     NewTableWithRows(String),
-    NewView(String, View, u64),
+    NewView(String),
     NewRows(String),
     /// It corrects or drops a table that the transaction has made, and that nobody else has changed.
     OfOwnTable(String),
@@ -73,15 +86,30 @@ impl Transaction {
                 Write::Append { table, creates: true, .. } => Effect::NewTableWithRows(table.name.clone()),
                 Write::Append { table, .. } => Effect::NewRows(table.name.clone()),
                 Write::Correct(plan) if plan.becomes.name == plan.table.name => of_table(&plan.table.name),
-                Write::Define { change: Change::CreateView { name, view, .. }, .. }
+                Write::Define { change: Change::CreateView { name, .. }, .. }
                     if !now.views.contains_key(name) =>
                 {
-                    Effect::NewView(name.clone(), view.clone(), now.version)
+                    Effect::NewView(name.clone())
                 }
                 Write::Correct(_) | Write::Define { .. } => Effect::Lasting,
             },
             _ => Effect::None,
         }
+    }
+
+    pub fn set_savepoint(&mut self, name: &str, settings: Settings) {
+        self.has_savepoint = true;
+        self.savepoints.truncate(MOST_SAVEPOINTS - 1);
+        self.savepoints.push_front((name.chars().take(LONGEST_NAME).collect(), settings));
+    }
+
+    /// Forgets the newest savepoint of this name and those after it, and returns the settings that it had.
+    pub fn release(&mut self, name: &str) -> Result<Settings> {
+        let name = String::from_iter(name.chars().take(LONGEST_NAME));
+        let at = self.savepoints.iter().position(|(known, _)| *known == name);
+        let released = at.and_then(|at| self.savepoints.drain(..=at).next_back());
+        let unknown = || Error::user("bad_sql", format!("there is no savepoint {name}"));
+        released.map(|(_, settings)| settings).ok_or_else(unknown)
     }
 
     fn owns(&self, table: &str, gateway: &Gateway) -> bool {
@@ -109,7 +137,7 @@ impl Transaction {
         Err(Error::user("unsupported", format!("this would take effect at once, and {why}")))
     }
 
-    /// Runs a statement that has this effect. If it adds rows, it must give them this load id. It ends with its words on what it did.
+    /// Runs a statement that has this effect. It must give this id to the rows, table or view that it adds. It ends with its words on what it did.
     pub async fn record<T>(
         &mut self,
         (effect, load_id): (Effect, &str),
@@ -128,14 +156,22 @@ impl Transaction {
                 running.await.inspect_err(|error| drop(self.added.pop_if(|_| changed_nothing(error))))
             }
             Effect::NewTable(name) => {
-                let (done, words) = running.await?;
-                // With IF NOT EXISTS it also succeeds if somebody else has made the table meanwhile.
-                if words == format!("created {name}")
-                    && let Some(table) = gateway.coordinator.catalog.known().tables.get(&name)
+                let catalog = &gateway.coordinator.catalog;
+                let since = catalog.known().version;
+                self.added.push(Added::EmptyTable {
+                    name: name.clone(),
+                    statement_id: load_id.into(),
+                    since,
+                });
+                let outcome = running.await;
+                self.added.pop_if(|_| made_nothing(&outcome, &name));
+                if outcome.is_ok()
+                    && let Some(id) = catalog.referenced().table_made_by(load_id)
                 {
-                    self.added.push(Added::Table(OwnTable::new(&name, table.id, None)));
+                    self.added.pop();
+                    self.added.push(Added::Table(OwnTable::new(&name, id, None)));
                 }
-                Ok((done, words))
+                outcome
             }
             Effect::NewTableWithRows(name) => {
                 self.added.push(Added::TableOfLoad { name: name.clone(), load_id: load_id.into() });
@@ -150,14 +186,17 @@ impl Transaction {
                 }
                 Ok(done)
             }
-            Effect::NewView(name, view, since) => {
-                let created = format!("created {name}");
-                self.added.push(Added::View { name, view, since });
-                let outcome = running.await;
-                // As with a table, it also succeeds if somebody else has made the view meanwhile.
-                self.added.pop_if(|_| {
-                    outcome.as_ref().map_or_else(changed_nothing, |(_, words)| *words != created)
+            Effect::NewView(name) => {
+                self.added.push(Added::View {
+                    name: name.clone(),
+                    statement_id: load_id.into(),
+                    has_succeeded: false,
                 });
+                let outcome = running.await;
+                if let Some(Added::View { has_succeeded, .. }) = self.added.last_mut() {
+                    *has_succeeded = outcome.is_ok();
+                }
+                self.added.pop_if(|_| made_nothing(&outcome, &name));
                 outcome
             }
             // Unless it is known not to have happened, the rest must stay too: they may be a copy of what it deletes.
@@ -212,6 +251,7 @@ impl Transaction {
             let name = match added {
                 Added::Table(own) => own.name(),
                 Added::TableOfLoad { name, .. }
+                | Added::EmptyTable { name, .. }
                 | Added::View { name, .. }
                 | Added::Rows { table: name, .. } => name,
             };
@@ -232,10 +272,20 @@ impl Added {
         match self {
             Self::Table(own) => coordinator.take_back_table(own).await,
             Self::TableOfLoad { name, load_id } => coordinator.take_back_table_of(name, load_id).await,
-            Self::View { name, view, since } => coordinator.take_back_view(name, view, *since).await,
+            Self::EmptyTable { name, statement_id, since } => {
+                coordinator.take_back_empty_table(name, statement_id, *since).await
+            }
+            Self::View { name, statement_id, has_succeeded } => {
+                coordinator.take_back_view(name, statement_id, *has_succeeded).await
+            }
             Self::Rows { table, load_id } => coordinator.take_back_rows(table, load_id).await,
         }
     }
+}
+
+/// With IF NOT EXISTS a statement also succeeds if somebody else has made its table or view meanwhile.
+fn made_nothing<T>(outcome: &Result<(T, String)>, name: &str) -> bool {
+    outcome.as_ref().map_or_else(changed_nothing, |(_, words)| *words != format!("created {name}"))
 }
 
 fn changed_nothing(error: &Error) -> bool {

@@ -85,6 +85,20 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     }))
 }
 
+/// The interval, with `seconds` after each number that has no unit, since that is what it means. Earlier releases took such
+/// a one for a retention.
+pub fn with_units(interval: &str) -> String {
+    let (mut words, mut spelled) = (interval.split_whitespace().peekable(), Vec::new());
+    while let Some(word) = words.next() {
+        spelled.push(word);
+        let has_unit = words.peek().is_some_and(|next| next.starts_with(char::is_alphabetic));
+        if word.ends_with(char::is_numeric) && !has_unit {
+            spelled.push("seconds");
+        }
+    }
+    spelled.join(" ")
+}
+
 fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Result<Write> {
     let retention = match options {
         [SqlOption::KeyValue { key, value }] if normalize(key) == "retention" => match text_of(value) {
@@ -102,16 +116,16 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
                     "a retention takes a time column that is a date or a timestamp",
                 ));
             }
-            // A bare number would be taken for seconds.
             let is_plain = interval.chars().all(|it| it.is_ascii_alphanumeric() || it == ' ');
             let is_long = format!("TIMESTAMP '2000-01-01' + INTERVAL '{interval}' >= TIMESTAMP '2000-01-02'");
             if !is_plain
+                || with_units(interval).split_whitespace().ne(interval.split_whitespace())
                 || expressions(&[is_long], &quoted(&table.name), snapshot)?
                     != [datafusion::prelude::lit(true)]
             {
                 return Err(Error::user(
                     "bad_value",
-                    "a retention is a day or more, such as '90 days' or '18 months'",
+                    "a retention is a day or more, with its unit, such as '90 days' or '18 months'",
                 ));
             }
             format!("{} keeps its rows for {interval}", table.name)

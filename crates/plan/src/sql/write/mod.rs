@@ -14,6 +14,7 @@ use ballpark_storage::{hugeint, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
+pub use self::alter::with_units;
 pub use self::formulas::{condition, stored_type_named};
 use super::definitions::{self, target};
 use super::query::{Typed, hugeints};

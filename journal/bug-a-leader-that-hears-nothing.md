@@ -1,0 +1,15 @@
+# A query's first line was late while the catalog's leader heard nothing
+
+**How it showed.** With only the packets to the leader dropped, new queries had neither a line nor a refusal for 1.6 s.
+
+**Found by.** The check of the promises.
+
+**Cause.** That leader still sends, so the others name it until it steps down and their own timers run out. [A query was refused](bug-h25-other-clients-and-no-leader.md) only once most named none.
+
+**Fix.** It is also refused, after the same 1.2 s, if most name one that has not answered for half a second.
+
+**Test.** `a_client_that_may_leave_does_not_wait_*` in the catalog, on a log that says so of itself. On etcd it was tried by hand, since an election's length is random.
+
+**Cost.** Queries over HTTP that came at the start of such an election are refused, though most would have been answered 0.2 s later.
+
+**Who tried to break it.** Nobody yet.

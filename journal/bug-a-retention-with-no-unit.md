@@ -1,0 +1,15 @@
+# A retention with no unit was taken for seconds
+
+**How it showed.** `retention = '100000'` was accepted, and kept rows for little over a day.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A bare number was refused only because it is usually less than a day's seconds.
+
+**Fix.** Every number needs its unit. One that is already stored keeps its meaning, and a restore spells it out.
+
+**Test.** `test_a_retention_with_no_unit_*` in tests/defects/test_remnants.py.
+
+**Cost.** That refusal.
+
+**Who tried to break it.** Nobody yet.
