@@ -10,6 +10,6 @@
 
 **Test.** `test_a_rollback_to_a_savepoint_takes_a_setting_back` in tests/defects/test_drivers.py.
 
-**Cost.** A savepoint that was never set, or is not among the last 1,000, is an error. So is a setting's value of over 100 bytes.
+**Cost.** A savepoint that was never set, or is not among the last 1,000, restores nothing, and says so in a notice. A setting's value may have at most 100 bytes.
 
 **Who tried to break it.** Nobody yet.

@@ -246,12 +246,21 @@ impl Session {
                 self.transaction.set_savepoint(&name, self.settings.clone());
                 Reply::tag("SAVEPOINT")
             }
-            Command::Release(name) => self.transaction.release(&name).map(|_| Reply::tag("RELEASE"))?,
-            Command::RollBackTo(name) => {
-                self.settings = self.transaction.release(&name)?;
-                self.transaction.set_savepoint(&name, self.settings.clone());
-                Reply::tag("ROLLBACK")
+            Command::Release(name) => {
+                self.transaction.release(&name);
+                Reply::tag("RELEASE")
             }
+            Command::RollBackTo(name) => match self.transaction.release(&name) {
+                Some(settings) => {
+                    self.settings = settings;
+                    self.transaction.set_savepoint(&name, self.settings.clone());
+                    Reply::tag("ROLLBACK")
+                }
+                None => {
+                    let notice = "that savepoint is not known, so the settings stay as they are";
+                    Reply { notice: Some(notice.into()), ..Reply::tag("ROLLBACK") }
+                }
+            },
             Command::Set(name, value) => {
                 self.transaction.settings.get_or_insert_with(|| self.settings.clone());
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }

@@ -104,12 +104,10 @@ impl Transaction {
     }
 
     /// Forgets the newest savepoint of this name and those after it, and returns the settings that it had.
-    pub fn release(&mut self, name: &str) -> Result<Settings> {
+    pub fn release(&mut self, name: &str) -> Option<Settings> {
         let name = String::from_iter(name.chars().take(LONGEST_NAME));
-        let at = self.savepoints.iter().position(|(known, _)| *known == name);
-        let released = at.and_then(|at| self.savepoints.drain(..=at).next_back());
-        let unknown = || Error::user("bad_sql", format!("there is no savepoint {name}"));
-        released.map(|(_, settings)| settings).ok_or_else(unknown)
+        let at = self.savepoints.iter().position(|(known, _)| *known == name)?;
+        self.savepoints.drain(..=at).next_back().map(|(_, settings)| settings)
     }
 
     fn owns(&self, table: &str, gateway: &Gateway) -> bool {
