@@ -20,6 +20,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import Refused, assert_same, eventually
+from test_operations import stream
 from test_security import ONE, SMALL, ask, connections, peak_mib, postgres, require_alive, revoke, role, send
 from test_security import killed_afterwards, signing_in, stream_of, with_payroll
 
@@ -976,3 +977,28 @@ def test_a_loader_does_not_widen_a_view_by_way_of_its_restore(up, how):
         assert ask(new, "SELECT * FROM shared", loader) == [[1]] and "warning" not in done.stderr
     else:
         assert "forbidden" in ask(new, "SELECT * FROM shared", loader) and "shared is restored closed" in done.stderr
+
+
+def test_a_staging_table_takes_no_rows_but_its_loads_and_is_guarded_as_its_table_is(up):
+    cluster, staging = up(ONE), '"regions (loading 0123456789ab)"'
+    for statement in ["TABLE payroll AS SELECT 'us' AS region", "TABLE regions AS SELECT 'eu' AS region"]:
+        cluster.sql(f"CREATE {statement}")
+    cluster.http("POST", "/v1/tables/regions/load?staging=0123456789ab", stream(pa.table({"region": ["eu"]})))
+    assert "no other rows" in cluster.run("query", f"INSERT INTO {staging} VALUES ('us')", check=False).stderr
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.sql("CREATE VIEW shared AS SELECT * FROM payroll WHERE region IN (SELECT region FROM regions)")
+    for statement in [f"INSERT INTO {staging} VALUES ('us')", f"ALTER TABLE {staging} ADD COLUMN x INT"]:
+        assert "forbidden" in ask(cluster, statement, cluster.tokens["loader"])
+    cluster.sql(f"DROP TABLE {staging}")
+
+
+def test_a_restore_does_not_shut_out_the_admin_who_runs_it(up):
+    old, new = up(ONE), up(ONE)
+    old.sql("CREATE TABLE t AS SELECT 1 AS x")
+    ada = old.issue("ada", "admin")
+    old.sql("ALTER USER admin SET max_queries = 0", token=ada)
+    old.run("backup", folder := old.folder / "backup", token=ada)
+    assert "would shut you out" in new.run("restore", folder, check=False).stderr
+    new.sql("ALTER USER admin SET max_queries = off")
+    new.run("restore", folder)
+    assert new.sql("SELECT * FROM t") == [[1]]

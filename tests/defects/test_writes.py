@@ -579,3 +579,17 @@ def test_a_correction_that_overlaps_an_undo_is_of_the_rows_that_come_back(up, tm
             cluster.run("undo", "t", f"fix-{n}")
             correcting.result()
         assert cluster.sql("SELECT COUNT(*) FROM t WHERE email = 'ada@a.com'") == [[0]]
+
+
+def test_an_insert_that_overlaps_a_swap_of_two_columns_names_does_not_swap_its_values(up):
+    cluster = up("--workers 2")
+    cluster.load("source", "SELECT 'u' || i AS s FROM range(4000000) r(i)")
+    for table in ["t0", "t1", "t2"]:
+        cluster.sql(f"CREATE TABLE {table} (a BIGINT, b BIGINT)")
+        slowly = f"INSERT INTO {table} SELECT 1, COUNT(*) + 2 FROM source WHERE regexp_replace(s, '1+', 'x') = 'q'"
+        updates = cluster.updates(slowly)
+        first = next(updates)
+        cluster.sql(f"ALTER TABLE {table} RENAME COLUMN a TO z, RENAME COLUMN b TO a, RENAME COLUMN z TO b")
+        *_, last = [first, *updates]
+        assert last["state"] == "exact" or last["error"]["code"] == "table_changed", last
+        assert cluster.sql(f"SELECT * FROM {table}") == [[1, 2]] * (last["state"] == "exact")

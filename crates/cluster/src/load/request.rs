@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_catalog::{Definition, Snapshot, require_table_name, staging_name};
+use ballpark_catalog::{Definition, Snapshot, is_staged_by_a_load, require_table_name, staging_name};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
 
@@ -35,6 +35,8 @@ pub struct LoadRequest {
     pub staging: Option<String>,
     /// The id of that load.
     pub part_of: Option<String>,
+    /// The columns that its table had when a statement matched the rows to them by their order. It must still have those.
+    pub planned: Option<SchemaRef>,
 }
 
 impl Default for LoadRequest {
@@ -55,6 +57,7 @@ impl Default for LoadRequest {
             files_seen: None,
             staging,
             part_of: None,
+            planned: None,
         }
     }
 }
@@ -62,7 +65,17 @@ impl Default for LoadRequest {
 impl LoadRequest {
     /// Of the table that the rows go into. `former` is what that was when it had this very load, if it has other columns now.
     pub(super) fn definition(&self, snapshot: &Snapshot, former: Option<Definition>) -> Result<Definition> {
+        if is_staged_by_a_load(&self.table) {
+            let message =
+                format!("{} has the parts of a load that is under way, and takes no other rows", self.table);
+            return Err(Error::user("bad_request", message));
+        }
         let table = match (snapshot.tables.get(&self.table), former) {
+            (Some(table), None) if self.planned.as_ref().is_some_and(|planned| *planned != table.schema) => {
+                let message =
+                    format!("table {} was given other columns meanwhile; nothing was inserted", table.name);
+                return Err(Error::user("table_changed", message));
+            }
             (None, _) => self.defining()?,
             (Some(table), None) => self.matching(table.definition())?,
             (Some(table), Some(former)) => self

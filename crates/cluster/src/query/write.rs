@@ -157,6 +157,7 @@ impl Run {
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
             load_id: self.request.load_id.clone(),
             schema: if creates { table.schema.clone() } else { rows.schema() },
+            planned: (!creates).then(|| table.schema.clone()),
             ..LoadRequest::default()
         };
         let rows = Rows::Sent(stream::iter(checked_pieces(rows, usize::MAX)).boxed());

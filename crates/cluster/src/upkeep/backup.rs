@@ -12,7 +12,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Coordinator;
+use crate::{Caller, Coordinator};
 
 /// Every table, at one snapshot.
 #[derive(Serialize, Deserialize)]
@@ -234,8 +234,16 @@ impl Coordinator {
         })
     }
 
-    pub async fn restore_access(&self, access: BackedUpAccess) -> Result<()> {
-        self.define(Change::Access(AccessChange::Restore(access))).await
+    pub async fn restore_access(&self, access: BackedUpAccess, caller: &Caller) -> Result<()> {
+        let change = AccessChange::Restore(access);
+        if caller.require_not_shut_out(&self.catalog.latest().await?.access.after(&change)).is_err() {
+            let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
+            return Err(Error::user(
+                "bad_request",
+                format!("the backup's settings would shut you out; {advice}"),
+            ));
+        }
+        self.define(Change::Access(change)).await
     }
 
     /// Takes some of a backup's `closed`.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{PUBLIC, Snapshot, View};
+use ballpark_catalog::{PUBLIC, Snapshot, View, staged_for};
 use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
@@ -152,7 +152,9 @@ pub fn require_changeable(name: &str, snapshot: &Snapshot) -> Result<()> {
 pub fn require_writable(name: &str, snapshot: &Snapshot) -> Result<()> {
     snapshot.require_write(name)?;
     let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
-    let views = sharing_by(name, snapshot);
+    // The rows of a staging table are on their way into another.
+    let views =
+        [name, staged_for(name)].into_iter().dedup().flat_map(|it| sharing_by(it, snapshot)).collect_vec();
     let is_open = snapshot.latest_access().readers_of(name).contains(PUBLIC);
     let view = match views.iter().find(|view| snapshot.may_read(view)) {
         Some(view) => format!("the view {view}"),

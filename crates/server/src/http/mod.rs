@@ -235,7 +235,7 @@ async fn restore_access(
         let body = timeout(STALL, axum::body::to_bytes(body, usize::MAX)).await;
         let body = body.map_err(|it| unusable(it.to_string()))?.map_err(|it| unusable(it.to_string()))?;
         let access = serde_json::from_slice(&body).map_err(|it| unusable(it.to_string()))?;
-        gateway.coordinator.restore_access(access).await
+        gateway.coordinator.restore_access(access, &caller).await
     };
     gateway.audit(&caller, "restore", "access").of(restoring).await?;
     Ok(Json(json!({ "restored": "access" })))
