@@ -856,3 +856,35 @@ def test_a_round_that_began_in_one_outage_narrows_nothing_in_the_next(up):
         following.result()
     assert shown == []
     assert_same(lines[-1]["rows"], cluster.duckdb.execute(sql).fetchall())
+
+
+BUSIEST = {
+    "limit": "SELECT AVG(price) FROM t GROUP BY lane ORDER BY COUNT(*) DESC, lane LIMIT 1",
+    "shared_key": "SELECT lane % 2, AVG(price) FROM t GROUP BY lane ORDER BY COUNT(*) DESC, lane LIMIT 1",
+    "nested": "SELECT mean / SUM(n) OVER () * 1e6 FROM lanes ORDER BY n DESC, lane LIMIT 1",
+    "rank": "SELECT mean FROM (SELECT mean, ROW_NUMBER() OVER (ORDER BY n DESC, lane) AS place FROM lanes) WHERE place = 1",
+    "greatest": "SELECT mean FROM lanes WHERE n = (SELECT MAX(n) FROM lanes)",
+}
+
+
+@pytest.mark.parametrize("shape", BUSIEST)
+def test_a_picked_row_that_shows_no_key_has_no_interval_of_another_group(up, shape):
+    """Twenty lanes are about as busy, and their prices are far apart."""
+    cluster = up(SMALL)
+    cluster.load("t", f"SELECT (hash(i) % 20)::INT AS lane, 100 + 50 * lane + {uniform(1)} AS price {ROWS}")
+    lanes = "WITH lanes AS (SELECT lane, COUNT(*) AS n, AVG(price) AS mean FROM t GROUP BY lane) "
+    sql = lanes * ("lanes" in BUSIEST[shape]) + BUSIEST[shape]
+    ((*keys, truth),) = cluster.duckdb.execute(sql).fetchall()
+    updates = ask(cluster, sql, 20, max_step=0.1) + ask(cluster, sql, 10, stop, until=0.05, max_step=0.1)
+    cells = [update["rows"][0][-1] for update in updates if update["rows"][0][:-1] == keys]
+    assert updates and sum(not holds(cell, truth) for cell in cells) <= 4
+    assert all("Select every key" in update["notice"] for update in updates)
+    cluster.check(sql)
+
+
+def test_a_picked_row_keeps_its_interval_if_a_name_tells_which_it_is(up):
+    cluster = up(SMALL)
+    cluster.load("t", f"SELECT (hash(i) % 20)::INT AS lane, 'lane ' || lane AS name, 100 + lane + {uniform(1)} AS price {ROWS}")
+    for share in ["", " / SUM(AVG(price)) OVER ()"]:
+        sql = f"SELECT name, AVG(price){share} FROM t GROUP BY lane, name ORDER BY 2 DESC LIMIT 3"
+        assert all(row[1]["low"] for row in first_estimate(cluster, sql.replace("AVG", "SUM"), max_step=0.1)["rows"])

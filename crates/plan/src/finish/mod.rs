@@ -8,6 +8,7 @@ mod aggregate;
 mod certain;
 mod delta;
 mod formula;
+mod identity;
 mod interest;
 mod luck;
 mod order;
@@ -90,6 +91,8 @@ pub struct Answer {
     pub contenders: Vec<(u32, Option<Width>)>,
     /// All the groups, for an outer query to go on from, if the recipe keeps replicates.
     pub sampled: Option<Arc<Sampled>>,
+    /// Whether some rows have no bounds because their keys do not tell them from the groups that may take their places.
+    pub is_ambiguous: bool,
 }
 
 /// NULL means unbounded.
@@ -108,6 +111,7 @@ impl Answer {
             deciding: Vec::new(),
             contenders: Vec::new(),
             sampled: None,
+            is_ambiguous: false,
             rows,
         }
     }
@@ -268,10 +272,11 @@ impl Finish {
             confidences[..unnamed].copy_from_slice(&theirs);
         }
 
+        let ambiguous = self.ambiguous(&view, &rows, &passing, count)?;
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
-            let cells: Vec<Cell> = match output {
+            let mut cells: Vec<Cell> = match output {
                 Output::Certain(scalar) => {
                     fields.push(field.as_ref().clone());
                     columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
@@ -285,6 +290,9 @@ impl Finish {
                     .map(|value| Cell { value, ..Cell::default() })
                     .collect(),
             };
+            for (cell, _) in cells.iter_mut().zip(&ambiguous).filter(|it| *it.1) {
+                *cell = Cell { value: cell.value, ..Cell::default() };
+            }
             let (cells, deciding) = cells.split_at(shown.len());
             for (error, cell) in errors.iter_mut().zip(deciding) {
                 *error = worse(*error, cell.relative_half_width());
@@ -298,7 +306,33 @@ impl Finish {
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-        Ok(Answer { rows, bounds, error, groups: count, deciding: largest, contenders, sampled: None })
+        let is_ambiguous = ambiguous[..shown.len()].contains(&true);
+        Ok(Answer {
+            rows,
+            bounds,
+            error,
+            groups: count,
+            deciding: largest,
+            contenders,
+            sampled: None,
+            is_ambiguous,
+        })
+    }
+
+    /// For each of `rows`, whether it may be taken for another of the `passing` groups, of which so many are `returned`.
+    fn ambiguous(&self, view: &View, rows: &[u32], passing: &[u32], returned: usize) -> Result<Vec<bool>> {
+        let is_picked = !self.order.is_empty() && (self.skip > 0 || self.fetch == Some(returned));
+        if self.keys == 0 || !is_picked {
+            return Ok(vec![false; rows.len()]);
+        }
+        let shown = |groups: &[u32]| -> Result<Vec<ArrayRef>> {
+            let keys = self.outputs.iter().filter(|output| matches!(output, Output::Certain(_)));
+            let keys = keys.map(Output::scalar).filter(|key| !key.columns().is_empty());
+            keys.map(|key| view.evaluate(key, groups)).collect()
+        };
+        // A key's expression may fail for a group that is not returned, and so is no reason for the query to.
+        let candidates = shown(&identity::some_of(passing)).unwrap_or_default();
+        identity::ambiguous((&shown(rows)?, rows.len()), &candidates, returned)
     }
 
     /// Those of `rows` that OFFSET and LIMIT leave.

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_estimate::Width;
 use datafusion::logical_expr::LogicalPlan;
@@ -11,9 +12,9 @@ use itertools::{Itertools, izip};
 
 use super::Context;
 use super::column::{Doubt, Estimated, Kind, floats};
-use super::relation::{Pick, Relation, first};
+use super::relation::{Key, Pick, Relation, first};
 use crate::finish::delta::{Cell, Presence};
-use crate::finish::{Unmatched, worse};
+use crate::finish::{Unmatched, identity, worse};
 use crate::online::{Planned, obstacle};
 use crate::{Answer, Asked, Bounds, widen};
 
@@ -58,6 +59,7 @@ impl Context {
         let largest = relation.largest(asked.largest.count())?;
         let rows = (0..shown).chain(largest.iter().map(|&row| row as usize)).collect_vec();
         let confidences = rows.iter().map(|&row| confidence(&relation, row)).collect_vec();
+        let ambiguous = ambiguous(&relation, &rows, plan, estimated)?;
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
         // For each of the largest rows, once it has a cell that counts.
@@ -73,11 +75,13 @@ impl Context {
             }
             let (Estimated { quantity, presence, doubt, is_rank, .. }, plain) =
                 (column.as_estimate(), floats(&column.values));
-            let cell = |(&row, &confidence): (&usize, &f64)| match quantity(row) {
-                Some(quantity) if doubt.is_none() => quantity.cell(confidence, relation.context.confidence),
+            let cell = |(&row, &confidence, &is_ambiguous): (&usize, &f64, &bool)| match quantity(row) {
+                Some(quantity) if doubt.is_none() && !is_ambiguous => {
+                    quantity.cell(confidence, relation.context.confidence)
+                }
                 _ => Cell { value: plain.is_valid(row).then(|| plain.value(row)), ..Cell::default() },
             };
-            let cells = rows.iter().zip(&confidences).map(cell).collect_vec();
+            let cells = izip!(&rows, &confidences, &ambiguous).map(cell).collect_vec();
             let (cells, deciding) = cells.split_at(shown);
             for (error, cell, &row) in izip!(&mut errors, deciding, &largest) {
                 // Some NULLs are there to stay, as before the first month.
@@ -104,7 +108,8 @@ impl Context {
             |it: Unmatched| relation.is_picked || it.may_be_among(asked.largest.count(), sizes());
         let lacks_an_empty_group =
             !(has_all_rows || relation.is_full) && relation.context.unmatched().any(may_matter);
-        let are_largest = !relation.context.lacks_a_sure_row()
+        let are_largest = !ambiguous[shown..].contains(&true)
+            && !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
         let error =
@@ -119,8 +124,37 @@ impl Context {
             deciding: Vec::new(),
             contenders: Vec::new(),
             sampled: None,
+            is_ambiguous: ambiguous[..shown].contains(&true),
         })
     }
+}
+
+/// For each of these rows of what `plan` has given, whether it may be taken for one that has lost its place to it.
+fn ambiguous(
+    relation: &Relation,
+    rows: &[usize],
+    plan: &LogicalPlan,
+    estimated: &[bool],
+) -> Planned<Vec<bool>> {
+    let (context, none) = (&relation.context, vec![false; rows.len()]);
+    let is_shown = |key: &Key| key.column.is_some_and(|at| !estimated[at]);
+    if !context.has_contest.get() || relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown)) {
+        return Ok(none);
+    }
+    context.admits_all.set(true);
+    let candidates = match context.run(plan) {
+        Ok(candidates) if candidates.rows() > relation.rows() => candidates,
+        Ok(_) => return Ok(none),
+        // They are too many to be joined, so the rows that are shown must speak for them.
+        Err(_) => relation.clone(),
+    };
+    let keys = |of: &Relation, rows: UInt32Array| -> Planned<Vec<ArrayRef>> {
+        let keys = of.columns.iter().zip(estimated).filter(|(_, is_estimated)| !**is_estimated);
+        keys.map(|(key, _)| Ok(take(&key.values, &rows, None)?)).collect()
+    };
+    let ours = keys(relation, rows.iter().map(|&row| row as u32).collect())?;
+    let theirs = keys(&candidates, identity::some_of(first(candidates.rows()).values()).into())?;
+    Ok(identity::ambiguous((&ours, rows.len()), &theirs, relation.rows())?)
 }
 
 /// That a row needs for its intervals to hold as often as was asked, however it was picked.

@@ -65,6 +65,10 @@ pub struct Context {
     is_rehearsal: bool,
     stop: Box<dyn Fn() -> Result<()>>,
     names: Cell<u64>,
+    /// Whether a LIMIT or a rank has let some rows in where others may belong.
+    has_contest: Cell<bool>,
+    /// All rows are let in instead, to see what those others would look like.
+    admits_all: Cell<bool>,
 }
 
 impl Context {
@@ -79,12 +83,20 @@ impl Context {
             Found::Exact(_) => u32::MAX,
         };
         let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
-        Self { blocks, tables, confidence, is_rehearsal: false, stop: Box::new(stop), names: Cell::new(0) }
+        let (stop, names, has_contest, admits_all) =
+            (Box::new(stop), Cell::new(0), false.into(), false.into());
+        Self { blocks, tables, confidence, is_rehearsal: false, stop, names, has_contest, admits_all }
     }
 
     /// For a set of groups, unlike any other's.
     fn name(&self) -> u64 {
         self.names.replace(self.names.get() + 1)
+    }
+
+    /// Notes that rows vie for a fixed number of places. Returns whether all are to have one.
+    fn note_contest(&self) -> bool {
+        self.has_contest.set(true);
+        self.admits_all.get()
     }
 
     /// An aggregation with no GROUP BY has its one row in the end, but none until the sample meets some of its own.

@@ -8,7 +8,7 @@ use arrow::compute::{SortColumn, SortOptions, cast, concat, lexsort_to_indices};
 use ballpark_estimate::Deviation;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef};
-use datafusion::logical_expr::{BinaryExpr, Expr, SortExpr};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, SortExpr};
 use itertools::Itertools;
 
 use super::column::{Column, Estimated, Kind, Total, floats};
@@ -263,13 +263,20 @@ impl Relation {
         let outcome = self.evaluate(predicate)?;
         if !outcome.is_certain() {
             (self.is_picked, self.is_full) = (true, false);
-            tests_in(predicate).into_iter().try_for_each(|test| self.note_tested(test))?;
+            let mut is_contest = false;
+            for test in tests_in(predicate) {
+                is_contest |= self.note_tested(test)?;
+            }
+            if is_contest && self.context.note_contest() {
+                return Ok(first(self.rows()));
+            }
         }
         Ok(passed(&outcome).iter().positions(|&passed| passed).map(|row| row as u32).collect())
     }
 
-    fn note_tested(&mut self, test: &Expr) -> Planned<()> {
-        let mut is_traced = false;
+    /// Returns whether it passes a row for its place among the others: by its rank, or for being the least.
+    fn note_tested(&mut self, test: &Expr) -> Planned<bool> {
+        let (mut is_traced, mut is_contest) = (false, false);
         for (comparison, compared) in comparisons(test, self.schema.as_ref()) {
             let criterion = self.evaluate(&compared)?;
             let Some(estimated) = criterion.estimated() else { continue };
@@ -285,9 +292,11 @@ impl Relation {
             let pick = pick(&self.context, &[&criterion], passed(&self.evaluate(&comparison)?), by)?;
             self.picks.push((pick, first(self.rows())));
             is_traced |= comparison == *test;
+            let is_equality = matches!(comparison, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. }));
+            is_contest |= matches!(by, By::Rank) || matches!(by, By::Peer) && is_equality;
         }
         if is_traced {
-            return Ok(());
+            return Ok(is_contest);
         }
         let (tested, is_for_null) = match test {
             Expr::IsNull(value) | Expr::IsNotNull(value) => (self.evaluate(value)?, true),
@@ -298,7 +307,7 @@ impl Relation {
             None => tested.is_settled(row),
         };
         self.picks.push((blind_pick(self.rows(), is_sure), first(self.rows())));
-        Ok(())
+        Ok(is_contest)
     }
 
     pub fn sort(mut self, by: &[SortExpr], fetch: Option<usize>) -> Planned<Self> {
@@ -346,6 +355,14 @@ impl Relation {
         relation.is_full |=
             !relation.is_picked && fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
         relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
+        let is_ordered = relation.order.as_ref().is_some_and(|keys| !keys.is_empty());
+        if relation.is_picked
+            && is_ordered
+            && (skip > 0 || end < relation.rows())
+            && relation.context.note_contest()
+        {
+            return Ok(relation);
+        }
         relation.note_shown(skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
     }
