@@ -16,6 +16,6 @@
 and 916 of the 928 waits over 5 s began in the first five. From then on the median was 0.2 to 0.4 s.
 
 At `db6cedf` that run passed, but a projection of two columns was made, and dropped 1 to 3 s later, 11 times in 160 s. Each time costs a small build and two entries in the catalog.
-The budget seems to have been nearly spent. Five small clusters with tight budgets did not show it, so it has no test.
+[That is mended](bug-a-projection-made-again-and-again.md).
 
 **Who tried to break it.** A tester who did not write it shrank the budget of a real cluster by dropping tables. The large projection stayed while it was being asked. After a lull of 7 s it went for a small one, and was then built again, which had not happened before this fix. That is mended: wishes count whether or not they are being asked.

@@ -9,6 +9,9 @@
 //!
 //! A projection that gives way serves nobody until the next is built, which on a busy cluster takes minutes that the cluster
 //! may not be able to bear. So while its queries are being asked, it gives way only for wishes that are worth more than they.
+//!
+//! The budget moves with every load, compaction and dropped table. So a projection that has outgrown it twice must wait
+//! before it is made again, and longer each time.
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
@@ -27,6 +30,8 @@ use super::demand::{Report, Wanted};
 const LEAST_ASKINGS: f64 = 4.5;
 /// Analysts who begin their day ask one new thing after another, and one build can serve them all.
 const SETTLED_AFTER: Duration = Duration::from_secs(5);
+/// For a projection that has outgrown the budget once, twice, and so on. It is forgiven after twice the last of these.
+const PAUSES_IN_MINUTES: [u64; 5] = [0, 5, 20, 60, 240];
 const SERVED_COUNTS: f64 = 2.0;
 /// For each row: whether it has a partner in one join, and the position of a shard key.
 const MATCH_BYTES: f64 = 0.25;
@@ -40,6 +45,26 @@ pub(super) struct Advisor {
     reads: HashMap<String, (u64, Instant)>,
     /// For each table, by how much a projection had outgrown its columns, at worst, among those dropped to make room.
     outgrown: HashMap<String, f64>,
+    evictions: Vec<Eviction>,
+}
+
+/// A projection was dropped because they had outgrown the budget.
+struct Eviction {
+    definition: ProjectionDefinition,
+    at: Instant,
+    /// How often that had lately happened to it before.
+    repeats: usize,
+}
+
+impl Eviction {
+    fn pause(repeats: usize) -> Duration {
+        Duration::from_secs(60 * PAUSES_IN_MINUTES[repeats.min(PAUSES_IN_MINUTES.len() - 1)])
+    }
+
+    /// A narrower one may fit where it did not.
+    fn bars(&self, definition: &ProjectionDefinition, now: Instant) -> bool {
+        serves(definition, &self.definition) && now - self.at < Self::pause(self.repeats)
+    }
 }
 
 /// Some wishes, merged.
@@ -52,7 +77,8 @@ struct Choice {
 
 impl Advisor {
     pub fn new(options: LayoutOptions, now: Instant) -> Self {
-        Self { options, intended: (Vec::new(), now), reads: HashMap::new(), outgrown: HashMap::new() }
+        let (reads, outgrown, evictions) = Default::default();
+        Self { options, intended: (Vec::new(), now), reads, outgrown, evictions }
     }
 
     pub fn advise(&mut self, snapshot: &Snapshot, demand: &Report, now: Instant) -> Vec<ProjectionChange> {
@@ -62,6 +88,10 @@ impl Advisor {
         let budget = self.options.budget * tables as f64 - manual;
         self.reads.retain(|name, _| snapshot.projections.contains_key(name));
         self.outgrown.retain(|name, _| snapshot.tables.contains_key(name));
+        self.evictions.retain(|it| {
+            snapshot.tables.contains_key(&it.definition.table)
+                && now - it.at < 2 * Eviction::pause(usize::MAX)
+        });
 
         let (mut kept, mut dropped): (Vec<_>, Vec<_>) =
             all().filter(|it| it.reason.is_some()).partition(|it| self.is_in_use(it, demand, now));
@@ -70,6 +100,7 @@ impl Advisor {
             all().any(|it| it.broken_join.is_none() && serves(&it.definition, wish))
         };
         let mut new = choices.iter().filter(|choice| !choice.wishes.iter().all(is_served)).collect_vec();
+        new.retain(|choice| !self.evictions.iter().any(|it| it.bars(&choice.definition, now)));
         let definitions = new.iter().map(|choice| choice.definition.clone()).collect_vec();
         if !same(&definitions, &self.intended.0) {
             self.intended = (definitions, now);
@@ -93,6 +124,7 @@ impl Advisor {
         });
         let too_large = self.displaced(&by_loss.collect_vec(), &[], budget, snapshot);
         kept.retain(|it| !too_large.iter().any(|other| other.name == it.name));
+        too_large.iter().for_each(|it| self.note_eviction(&it.definition, now));
         let mut created = Vec::new();
         for choice in new {
             let more = [&created[..], &[choice]].concat();
@@ -140,6 +172,12 @@ impl Advisor {
             goes
         };
         kept.iter().copied().filter(must_go).collect()
+    }
+
+    fn note_eviction(&mut self, definition: &ProjectionDefinition, now: Instant) {
+        let earlier = self.evictions.extract_if(.., |it| serves(definition, &it.definition));
+        let repeats = earlier.map(|it| it.repeats + 1).max().unwrap_or(0);
+        self.evictions.push(Eviction { definition: definition.clone(), at: now, repeats });
     }
 
     fn is_in_use(&mut self, projection: &Projection, demand: &Report, now: Instant) -> bool {
@@ -464,6 +502,24 @@ mod tests {
         assert_eq!(script.after(7).len(), 2);
         script.advisor.options.budget *= 0.8;
         assert!((0..60).all(|_| script.after(1) == ["abc"]));
+    }
+
+    #[test]
+    fn a_budget_that_wavers_does_not_have_a_projection_made_again_and_again() {
+        let mut script = Script { is_busy: true, ..Script::with_room_for(7) };
+        let (wish, wanted) = script.ask("e", 5.0, 1.0).demand.wishes.drain().next().unwrap();
+        script.ask("abc", 100.0, 100.0);
+        let small = ProjectionDefinition { shard_key: Some((0, "e".into())), ..wish };
+        script.demand.wishes.insert(small, wanted);
+        let (budget, mut made) = (script.advisor.options.budget, 0);
+        for _ in 0..20 {
+            made += script.after(10).len() - 1;
+            script.advisor.options.budget = 0.8 * budget;
+            assert_eq!(script.after(2), ["abc"]);
+            script.advisor.options.budget = budget;
+        }
+        assert_eq!(made, 2);
+        assert_eq!(script.after(120).len(), 2);
     }
 
     #[test]
