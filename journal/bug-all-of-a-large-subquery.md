@@ -1,11 +1,16 @@
-# `> ALL` of a large subquery takes very long
+# `> ALL` of a large subquery took very long
 
 **How it showed.** `v > ALL (SELECT ..)` of 300,000 rows by 280,000 had no end in 40 s.
 
 **Found by.** An engineer who tried to break the fixes of runaway queries.
 
-**Cause.** It seems to compare every pair, where the subquery's largest value and whether it has a NULL would do.
+**Cause.** It became an `EXISTS` with no key, which compares every pair.
 
-**Fix.** None has been tried. It is open.
+**Fix.** The subquery is first reduced to the rows that decide: its extreme value, and a NULL if it has one (`deciding_rows` in `plan/sql/unknowns.rs`). So it is for
+`ANY`, and for every comparison. That takes two numbers, two texts or two times, since a cast between those kinds may change their order.
 
-**Test.** `test_a_comparison_with_all_*` in tests/defects/test_remnants.py is expected to fail.
+**Test.** In `tests/defects/test_waits.py`: `test_a_comparison_with_all_*`. `test_the_extremes_of_a_subquery_*` compares the answers with DuckDB's, with NULLs, NaN and no rows.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

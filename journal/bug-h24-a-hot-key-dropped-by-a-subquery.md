@@ -12,6 +12,6 @@
 
 **Cost.** Some such queries have another order of joins.
 
-**What is left.** The four forms below that had no end. `test_H24_*` in tests/defects/test_remnants.py shows each, and is expected to fail.
+**What is left.** Nothing. The four forms below that had no end [are mended too](bug-h24-four-more-ways-to-drop-a-hot-key.md).
 
 **Who tried to break it.** A tester who did not write it compared 261 random joins of skewed tables under `IN`, `EXISTS` and their negations with DuckDB, with NULLs and further conditions. All agreed. Four such joins covered in 40 runs each, and followed later changes to the subquery's table. `NOT IN`, and a subquery with a join, `DISTINCT` or `HAVING`, drop the hot key in time. With or without estimates there was no end in 7 s if the subquery has one of its own, if it is asked of an expression or of a column that is not unique, or if it is written as a left join and `IS NULL`.

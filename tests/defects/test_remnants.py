@@ -12,7 +12,6 @@ import pytest
 from harness import eventually
 from test_durability import count
 from test_lake import postgres
-from test_liveness import ROWS, Query, start  # noqa: F401
 from test_operations import LONG_AGO, RECENT, expire, give_clock
 
 
@@ -120,35 +119,6 @@ def test_a_definition_waits_for_one_of_two_workers_that_is_slow_to_restart(up):
             creating.exception(20)
         cluster.start("worker-1")
         creating.result()
-
-
-@pytest.mark.apart
-@pytest.mark.xfail(raises=AssertionError)
-@pytest.mark.parametrize(
-    "rest",
-    [
-        "WHERE b.id IN (SELECT odd FROM c WHERE odd IN (SELECT id FROM a))",
-        "WHERE b.id + 2 IN (SELECT odd FROM c)",
-        "WHERE b.half IN (SELECT odd FROM c)",
-        "LEFT JOIN c ON even = b.id WHERE even IS NULL",
-    ],
-    ids=["nested", "expression", "repeated", "left_join"],
-)
-def test_H24_a_hot_key_is_not_listed_before_it_is_dropped_in_another_way(start, rest):  # noqa: F811
-    """Each condition keeps the odd ids of b, and so none of the hot key's 2 x 10^10 pairs."""
-    cluster = start("--workers 2 --layout fixed")
-    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key id")
-    cluster.load("b", "SELECT i AS id, i % 200000 AS half, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
-    cluster.load("c", "SELECT i % 200000 * 2 + 1 AS odd, odd - 1 AS even, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
-    assert Query(cluster, f"SELECT SUM(sqrt(a.id + b.id)) FROM a JOIN b ON a.k = b.k {rest}").outcome(8) == "exact"
-
-
-@pytest.mark.apart
-@pytest.mark.xfail(raises=AssertionError)
-def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start):  # noqa: F811
-    cluster = start("--workers 2 --layout fixed")
-    cluster.load("t", "SELECT range AS v FROM range(600000)")
-    assert Query(cluster, "SELECT COUNT(*) FROM t WHERE v > ALL (SELECT v FROM t WHERE v < 560000)").outcome(8) == "exact"
 
 
 @pytest.mark.apart

@@ -16,6 +16,8 @@ use crate::JoinKind;
 const VALUES_TO_SPARE: f64 = 4.0;
 /// A table that leaves no more than this share of another's rows is worth joining to it first.
 const SELECTIVE: f64 = 0.5;
+/// A fold by a column with fewer values than this leaves few rows of a hot key.
+const FEW_VALUES: f64 = 1000.0;
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(
@@ -56,14 +58,9 @@ pub fn satellites_of(
     scope: &Scope,
 ) -> Vec<usize> {
     let keys = keys_of(input, joined, predicates, scope);
-    let is_aligned = |(left, right): &(&Expr, &Expr)| {
-        [left, right]
-            .iter()
-            .all(|key| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key))))
-    };
     // Such a side is read, and moved, by every query. So it pays to make it smaller, or to give it another key.
     let is_costly = expected_rows(input, scope) > GATHERED_ROWS
-        && !keys.iter().any(is_aligned)
+        && !keys.iter().any(|key| are_shard_keys(key, scope))
         && !are_unique_in(input, &keys.iter().map(|(_, key)| *key).collect_vec(), scope);
     let helps = |&other: &usize| {
         let (facts, partners) = (scope.facts(other), |of| partners(other, of, predicates, scope));
@@ -119,17 +116,48 @@ fn sieve_of(
     tables.iter().copied().filter(|&other| other != input).find(is_sieve)
 }
 
-/// The same of a semi or an anti join on a unique column of `input`, where one key could make that many pairs.
+/// The same of a join that only drops rows of `input`, where one key could make that many pairs: a semi or an anti join, or
+/// a left join whose rows are then tested.
 pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> bool {
     let inside = it.block.inputs();
-    let is_unique = |(ours, _): (&Expr, &Expr)| is_unique_in(input, ours, scope);
-    matches!(it.kind, JoinKind::Semi | JoinKind::Anti)
+    let reads_only_those = |condition: &Expr| scope.inputs_of(condition) & !(inside | 1 << input) == 0;
+    let keys = it.on.iter().filter_map(|condition| as_key(condition, inside, scope)).collect_vec();
+    let drops_rows = match it.kind {
+        JoinKind::Left => {
+            predicates.iter().any(|it| scope.inputs_of(it) & inside != 0 && reads_only_those(it))
+        }
+        kind => matches!(kind, JoinKind::Semi | JoinKind::Anti),
+    };
+    // An aligned side that has joins of its own is not folded, which by a column of few values is the better way.
+    let has_many_values = |(ours, _): &(&Expr, &Expr)| {
+        let mut columns = ours.column_refs().into_iter().cloned().map(Expr::Column);
+        columns.any(|column| distinct(&column, scope) >= FEW_VALUES)
+    };
+    let is_aligned =
+        || keys_of(input, joined, predicates, scope).iter().any(|key| are_shard_keys(key, scope));
+    drops_rows
         && it.summary.is_none()
-        && it.block.attached.is_empty()
-        && it.block.tables.iter().all(|&other| scope.facts(other).table_rows() <= CACHED_ROWS)
-        && it.on.iter().all(|condition| scope.inputs_of(condition) & !(inside | 1 << input) == 0)
-        && it.on.iter().filter_map(|condition| as_key(condition, inside, scope)).any(is_unique)
+        && stands_alone(&it.block, scope)
+        && it.on.iter().all(reads_only_those)
         && most_pairs_of_a_key(input, joined, predicates, scope) >= Repeats::TOO_MANY_PAIRS
+        && (keys.iter().any(|(ours, _)| is_unique_in(input, ours, scope))
+            || keys.iter().any(has_many_values)
+            || !keys.is_empty() && !is_aligned())
+}
+
+/// Whether its tables are few enough rows to be looked up, and its own joins read nothing else.
+fn stands_alone(block: &Block, scope: &Scope) -> bool {
+    let is_own = |it: &Attached| {
+        it.summary.is_none()
+            && stands_alone(&it.block, scope)
+            && it.on.iter().all(|condition| scope.inputs_of(condition) & !block.inputs() == 0)
+    };
+    block.tables.iter().all(|&input| scope.facts(input).table_rows() <= CACHED_ROWS)
+        && block.attached.iter().all(is_own)
+}
+
+fn are_shard_keys((left, right): &(&Expr, &Expr), scope: &Scope) -> bool {
+    [left, right].iter().all(|key| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key))))
 }
 
 /// The pairs that joining `input` would make of one key, if all the repeated values of each side were that one.

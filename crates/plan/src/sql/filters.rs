@@ -61,7 +61,7 @@ fn may_move(condition: &Expr) -> bool {
     !condition.is_volatile() && !condition.contains_outer()
 }
 
-fn subqueries(expr: &Expr) -> Vec<&Subquery> {
+pub fn subqueries(expr: &Expr) -> Vec<&Subquery> {
     let mut found = Vec::new();
     let _ = expr.apply(|node| {
         found.extend(match node {

@@ -37,7 +37,7 @@ pub struct Library {
     pub options: Arc<ConfigOptions>,
     planners: Vec<Arc<dyn ExprPlanner>>,
     scalars: HashMap<String, Arc<ScalarUDF>>,
-    aggregates: HashMap<String, Arc<AggregateUDF>>,
+    pub aggregates: HashMap<String, Arc<AggregateUDF>>,
     windows: HashMap<String, Arc<WindowUDF>>,
     pub analyzer: Analyzer,
     pub all_rules: Optimizer,

@@ -25,6 +25,7 @@ mod projection;
 mod query;
 mod rules;
 mod shorthand;
+mod sieves;
 mod simplify;
 mod stars;
 mod times;

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 
 use super::null_keys::NullKeys;
 use super::stars::Stars;
-use super::{bulk, correlated, filters, simplify};
+use super::{bulk, correlated, filters, sieves, simplify};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 /// Again, since a condition may only now have become an equality.
@@ -68,6 +68,7 @@ pub fn all() -> Optimizer {
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(NullKeys),
         Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(Rule("lower_sieves", Some(ApplyOrder::BottomUp), |plan, _| sieves::lower(plan))),
         Arc::new(PushDownLimit::new()),
         Arc::new(SingleDistinctToGroupBy::new()),
         Arc::new(Rule("drop_unused_columns", None, drop_unused_columns)),

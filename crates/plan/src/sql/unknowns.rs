@@ -5,17 +5,22 @@
 //! it asks just whether there is a partner, so `a OR x NOT IN (..)` would keep the rows for which SQL
 //! cannot tell.
 
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::nullif;
-use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery, binary_expr, lit, when,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery,
+    binary_expr, lit, when,
 };
 use itertools::Itertools;
 
 use super::correlated::AMONG;
+use super::library::LIBRARY;
 use crate::online::constants;
 
 pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -26,7 +31,7 @@ pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
         node.map_expressions(|expr| {
             let name = names.save(&expr);
             let expr = expr.transform_up(|part| without_namesake(part, &given)).data()?;
-            let spelled = if is_condition { condition(expr, true) } else { value(expr) }?;
+            let spelled = if is_condition { condition(expr, true, &given) } else { value(expr, &given) }?;
             Ok(Transformed::yes(name.restore(spelled)))
         })
     })
@@ -55,17 +60,17 @@ fn without_namesake(mut part: Expr, given: &[DFSchemaRef]) -> Result<Transformed
 }
 
 /// An expression whose NULL is as good as false. It `is_required` unless it lies under an OR.
-fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
+fn condition(expr: Expr, is_required: bool, given: &[DFSchemaRef]) -> Result<Expr> {
     match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
             let is_required = is_required && op == Operator::And;
-            Ok(binary_expr(condition(*left, is_required)?, op, condition(*right, is_required)?))
+            Ok(binary_expr(condition(*left, is_required, given)?, op, condition(*right, is_required, given)?))
         }
         Expr::InSubquery(InSubquery { negated: false, .. }) if is_required => Ok(expr),
         Expr::InSubquery(InSubquery { expr, subquery, negated: false }) => marked(expr, subquery),
         Expr::Not(ref inner) if is_required && is_plain_in(inner) => Ok(expr),
         _ if is_required && is_plain_in(&expr) => Ok(expr),
-        other => value(other),
+        other => value(other, given),
     }
 }
 
@@ -108,11 +113,47 @@ fn is_plain_in(expr: &Expr) -> bool {
         && matches!(among.expr.exists(may_vanish), Ok(false))
 }
 
-fn value(expr: Expr) -> Result<Expr> {
+/// The few rows of a subquery that decide `x > ALL (..)` and its like, which would otherwise try every pair: the extreme
+/// value, and a NULL if there is one. All its rows, unless they are the same for every `x` and keep their order beside it.
+fn deciding_rows(compared: &SetComparison, given: &[DFSchemaRef]) -> Result<Arc<LogicalPlan>> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let rows = &compared.subquery.subquery;
+    let extremes: &[&str] = match (compared.op, compared.quantifier) {
+        (Gt | GtEq, SetQuantifier::All) | (Lt | LtEq, SetQuantifier::Any) => &["max"],
+        (Lt | LtEq, SetQuantifier::All) | (Gt | GtEq, SetQuantifier::Any) => &["min"],
+        (Eq, SetQuantifier::All) | (NotEq, SetQuantifier::Any) => &["min", "max"],
+        _ => &[],
+    };
+    let mut schema = DFSchema::empty();
+    given.iter().for_each(|it| schema.merge(it));
+    let ([column], Ok(ours)) = (&rows.schema().columns()[..], compared.expr.get_type(&schema)) else {
+        return Ok(rows.clone());
+    };
+    let is_time = |of: &DataType| matches!(of, DataType::Date32 | DataType::Timestamp(..));
+    let kinds = [DataType::is_numeric, DataType::is_string, is_time];
+    let are_alike = kinds.iter().any(|is| is(&ours) && is(rows.schema().field(0).data_type()));
+    if !are_alike || !rows.all_out_ref_exprs().is_empty() {
+        return Ok(rows.clone());
+    }
+    let extreme = |name: &&str| {
+        let value = Expr::Column(Column::new_unqualified("#value"));
+        let call = LIBRARY.aggregates[*name].call(vec![value.clone()]).alias("#extreme");
+        LogicalPlanBuilder::from(rows.clone())
+            .project([Expr::Column(column.clone()).alias("#value")])?
+            .aggregate([value.is_null().alias("#unknown")], [call])?
+            .project([Expr::Column(Column::new_unqualified("#extreme"))])?
+            .build()
+    };
+    let both =
+        |a: Result<LogicalPlan>, b: Result<LogicalPlan>| LogicalPlanBuilder::from(a?).union(b?)?.build();
+    extremes.iter().map(extreme).reduce(both).map_or_else(|| Ok(rows.clone()), |few| few.map(Arc::new))
+}
+
+fn value(expr: Expr, given: &[DFSchemaRef]) -> Result<Expr> {
     expr.transform_up(|part| {
         // `x > ALL (..)` becomes an EXISTS, in which `x` would be taken for the subquery's column of that name.
         if let Expr::SetComparison(mut compared) = part {
-            let rows = LogicalPlanBuilder::from(compared.subquery.subquery).alias("#compared")?;
+            let rows = LogicalPlanBuilder::from(deciding_rows(&compared, given)?).alias("#compared")?;
             compared.subquery.subquery = rows.build()?.into();
             return Ok(Transformed::yes(Expr::SetComparison(compared)));
         }

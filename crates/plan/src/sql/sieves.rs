@@ -1,0 +1,108 @@
+//! On the exact-only path, drops a hot key's rows before they are paired.
+//!
+//! A subquery becomes a semi or an anti join above all the joins of its FROM. If one of those could make very many pairs of one
+//! key, and the subquery asks about only one of its sides, it is moved to that side. So is a left join whose rows are then
+//! tested. `online/sizes.rs` does the same for queries with estimates.
+
+use std::sync::Arc;
+
+use ballpark_catalog::Repeats;
+use datafusion::common::{Column, JoinType, Result};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
+
+use super::Reference;
+
+pub fn lower(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match &plan {
+        LogicalPlan::Join(sieve) if matches!(sieve.join_type, JoinType::LeftSemi | JoinType::LeftAnti) => {
+            Ok(lowered(sieve)?.unwrap_or(plan))
+        }
+        // The filter follows in the next pass.
+        LogicalPlan::Filter(filter)
+            if let LogicalPlan::Join(sieve) = &*filter.input
+                && sieve.join_type == JoinType::Left
+                && filter.predicate.column_refs().iter().any(|it| sieve.right.schema().has_column(it))
+                && let Some(rows) = lowered(sieve)? =>
+        {
+            Filter::try_new(filter.predicate.clone(), rows.into()).map(LogicalPlan::Filter)
+        }
+        _ => Ok(plan),
+    }
+}
+
+/// The same rows, with `sieve` below every hot join that it can pass. `None` if there is no such join.
+fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
+    let LogicalPlan::Join(pairs) = &*sieve.left else { return Ok(None) };
+    let terms = |join: &Join| join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter).cloned().collect();
+    let (ours, theirs): (Vec<Expr>, Vec<Expr>) = (terms(sieve), terms(pairs));
+    let is_fixed = |term: &Expr| term.is_volatile() || term.contains_outer() || has_subquery(term);
+    // Only one name for each column lets it be found in its new place.
+    let has_namesakes = pairs.schema.join(sieve.right.schema()).is_err();
+    if pairs.join_type != JoinType::Inner
+        || sieve.null_aware
+        || has_namesakes
+        || ours.iter().chain(&theirs).any(is_fixed)
+    {
+        return Ok(None);
+    }
+    let mut sides = [pairs.left.clone(), pairs.right.clone()];
+    let is_asked =
+        |side: usize| ours.iter().flat_map(Expr::column_refs).any(|it| sides[side].schema().has_column(it));
+    let side = match [0, 1].map(is_asked) {
+        [true, false] => 0,
+        [false, true] => 1,
+        _ => return Ok(None),
+    };
+    let below = between(sieve, [sides[side].clone(), sieve.right.clone()])?;
+    sides[side] = match lowered(&below)? {
+        Some(rows) => rows.into(),
+        None if is_hot(pairs) => LogicalPlan::Join(below).into(),
+        None => return Ok(None),
+    };
+    let rows = LogicalPlan::Join(between(pairs, sides)?);
+    if rows.schema().columns() == sieve.schema.columns() {
+        return Ok(Some(rows));
+    }
+    let columns = sieve.schema.columns().into_iter().map(Expr::Column).collect();
+    Ok(Some(LogicalPlan::Projection(Projection::try_new(columns, rows.into())?)))
+}
+
+fn has_subquery(term: &Expr) -> bool {
+    !super::filters::subqueries(term).is_empty()
+}
+
+fn between(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Result<Join> {
+    let Join { on, filter, join_type, join_constraint, null_equality, null_aware, .. } = join.clone();
+    Join::try_new(left, right, on, filter, join_type, join_constraint, null_equality, null_aware)
+}
+
+fn is_hot(join: &Join) -> bool {
+    let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left) * repeats(b, &join.right));
+    pairs.reduce(f64::min).is_some_and(|pairs| pairs >= Repeats::TOO_MANY_PAIRS)
+}
+
+/// How many rows one value of a stored column can have. Zero for anything else.
+fn repeats(key: &Expr, rows: &LogicalPlan) -> f64 {
+    let at = match key {
+        Expr::Cast(cast) => return repeats(&cast.expr, rows),
+        Expr::Alias(alias) => return repeats(&alias.expr, rows),
+        _ => key.try_as_col().and_then(|column| rows.schema().maybe_index_of_column(column)),
+    };
+    let Some(at) = at else { return 0.0 };
+    match rows {
+        LogicalPlan::TableScan(scan) => {
+            let column = |it: &Reference| it.table.schema.index_of(rows.schema().field(at).name()).ok();
+            Reference::of(scan)
+                .and_then(|it| Some(it.table.segments.summary::<Repeats>(column(it)?).0))
+                .unwrap_or(0.0)
+        }
+        LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input),
+        LogicalPlan::SubqueryAlias(it) => {
+            repeats(&Expr::Column(Column::from(it.input.schema().qualified_field(at))), &it.input)
+        }
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+            rows.inputs().into_iter().map(|input| repeats(key, input)).fold(0.0, f64::max)
+        }
+        _ => 0.0,
+    }
+}

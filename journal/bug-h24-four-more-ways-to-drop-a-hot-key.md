@@ -1,0 +1,17 @@
+# H24: four more ways to drop a hot key came after its pairs
+
+**How it showed.** A join listed 2 x 10^10 pairs of one key, and then dropped them all: by a subquery that has one of its own, by an `IN` of an expression or of a column
+that is not unique, or by a left join and `IS NULL`.
+
+**Found by.** A tester who was trying to break [the fix before](bug-h24-a-hot-key-dropped-by-a-subquery.md).
+
+**Cause.** With estimates, only a plain subquery on a unique column was made a part of the join's side. The exact-only path never moved a semi, anti or left join at all.
+
+**Fix.** Where one key could make a billion pairs, each of those goes to the side that it asks about (`sieves` in `plan/online/sizes.rs`, and `plan/sql/sieves.rs`).
+With estimates, an aligned side that is asked by a column of under 1,000 values is left to be folded instead.
+
+**Test.** `test_H24_*` in `tests/defects/test_waits.py`, on both paths. Some 200 random joins of those forms, with NULLs and further conditions, equalled DuckDB.
+
+**Cost.** Such queries have another order of joins, whether or not a key is really hot. Their subquery is asked of rows that have no partner too, as any condition on one table is.
+
+**Who tried to break it.** Nobody yet.
