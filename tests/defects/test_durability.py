@@ -389,7 +389,6 @@ def test_a_segment_whose_every_copy_is_damaged_is_not_called_safe(up):
     assert "no worker has a sound one" in cluster.run("status", check=False).stdout
 
 
-@pytest.mark.xfail
 def test_B02_a_query_says_that_it_waits_for_a_segment_whose_every_copy_is_damaged(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("t", "SELECT range AS k, md5(range::TEXT) AS s FROM range(1000)")

@@ -14,6 +14,7 @@ use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 
+use crate::copies::Find;
 use crate::pool::Priority;
 use crate::{Coordinator, Located, WorkerNode};
 
@@ -41,6 +42,10 @@ impl Cluster for Coordinator {
 
     fn is_suspect(&self, address: &str) -> bool {
         self.queries.is_shunned(address)
+    }
+
+    async fn kept_by(&self, address: &str, segments: Vec<SegmentId>) -> Result<Vec<SegmentId>> {
+        self.peers.call(address, &Find(segments)).await
     }
 
     async fn require_segments(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()> {

@@ -86,6 +86,9 @@ pub trait Cluster: Send + Sync {
     /// Whether other queries have found a worker slow.
     fn is_suspect(&self, address: &str) -> bool;
 
+    /// Those of these segments of which a worker keeps a copy that it has not found damaged.
+    async fn kept_by(&self, address: &str, segments: Vec<SegmentId>) -> Result<Vec<SegmentId>>;
+
     /// Has them looked for if they have been replaced. Fails for good once any of these segments of an old snapshot has been removed.
     async fn require_segments(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()>;
 }

@@ -1,6 +1,6 @@
 //! One exact query, from the coordinator's side: it waits its turn, and makes attempts until one gives the answer.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
+use ballpark_storage::SegmentId;
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
@@ -18,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::attempt::{Attempt, Outcome, Shared};
 use crate::node::{
     Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED, NODE_IS_FULL,
-    TOO_LARGE_TO_SPILL, Turns, too_large_to_spill,
+    TOO_LARGE_TO_SPILL, Turns, VERDICTS, too_large_to_spill,
 };
 use crate::optimize::Network;
 use crate::physical::Manner;
@@ -156,6 +157,7 @@ impl Query<'_> {
     async fn attempts(&self, mut tactics: Tactics, turns: Option<&Arc<Turns>>) -> Result<RecordBatch> {
         let Shared { asker, peers, plan, .. } = self.shared;
         let (mut is_first, mut held_up, mut turn) = (true, false, None);
+        let mut lost = HashSet::new();
         loop {
             if let Some(turns) = turns.filter(|_| !held_up && turn.is_none()) {
                 turn = Some(turns.take(asker).await);
@@ -163,8 +165,12 @@ impl Query<'_> {
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
             let pieces = Arc::new(Pieces::locate(plan, self.cluster, is_suspect));
-            let unreachable = pieces.unreachable();
-            held_up = !unreachable.is_empty();
+            // It is still tried with segments that are lost, since a cache may have them.
+            held_up = !pieces.unreachable(&HashSet::new()).is_empty();
+            if !lost.is_empty() {
+                lost = self.lost_among(&pieces, |segment| lost.contains(segment)).await;
+            }
+            let unreachable = pieces.unreachable(&lost);
             self.progress.send_modify(|progress| progress.unreachable = unreachable);
             if held_up {
                 // Waiting out an outage must not hold up queries of other tables.
@@ -192,8 +198,16 @@ impl Query<'_> {
                             let pings = unknown.map(|holder| peers.ping(holder));
                             timeout(ROLL_CALL, join_all(pings)).await.ok();
                             // Said at once, since only then does a coordinator ask whether it is cut off.
-                            let unreachable = Pieces::locate(plan, self.cluster, |_| false).unreachable();
-                            self.progress.send_modify(|progress| progress.unreachable = unreachable);
+                            let pieces = Pieces::locate(plan, self.cluster, |_| false);
+                            let report = |lost: &_| {
+                                self.progress.send_modify(|it| it.unreachable = pieces.unreachable(lost));
+                            };
+                            report(&lost);
+                            if error.code != BUSY && !VERDICTS.contains(&code.as_str()) {
+                                lost = self.lost_among(&pieces, |_| true).await;
+                                report(&lost);
+                                turn.take_if(|_| !lost.is_empty());
+                            }
                         }
                         if members.iter().any(|member| peers.is_silent(member)) {
                             self.members_lost.add_permits(1);
@@ -212,6 +226,24 @@ impl Query<'_> {
                 return Err(error);
             }
         }
+    }
+
+    /// Of the segments that are `doubted`, those of which every holder is silent or says that it has no sound copy.
+    async fn lost_among(&self, pieces: &Pieces, doubted: impl Fn(&SegmentId) -> bool) -> HashSet<SegmentId> {
+        let (mut lost, mut held) = (HashSet::new(), HashMap::<&String, Vec<SegmentId>>::new());
+        for (segment, holders) in pieces.copies().filter(|(segment, _)| doubted(segment)) {
+            if lost.insert(segment) {
+                let live = holders.filter(|holder| !self.shared.peers.is_silent(holder));
+                live.for_each(|holder| held.entry(holder).or_default().push(segment));
+            }
+        }
+        let ask = async |(holder, segments): (&String, Vec<SegmentId>)| {
+            let answer = timeout(ROLL_CALL, self.cluster.kept_by(holder, segments.clone())).await;
+            answer.ok().and_then(Result::ok).unwrap_or(segments)
+        };
+        let asked: Vec<_> = held.into_iter().map(ask).collect();
+        join_all(asked).await.iter().flatten().for_each(|kept| _ = lost.remove(kept));
+        lost
     }
 
     /// The memory of each member, if the error may be for want of it.

@@ -42,9 +42,8 @@ use tokio::task::JoinSet;
 pub(crate) use self::custody::{Custody, Stamp};
 use self::fetch::{download, download_through};
 pub(crate) use self::fleet::{Fleet, home_partition};
-use self::whereabouts::Find;
 pub use self::whereabouts::PinnedSnapshot;
-pub(crate) use self::whereabouts::Whereabouts;
+pub(crate) use self::whereabouts::{Find, Whereabouts};
 use crate::WorkerNode;
 
 /// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so

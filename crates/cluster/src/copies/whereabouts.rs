@@ -33,7 +33,7 @@ const WAIT_FOR_OTHERS: Duration = Duration::from_secs(60);
 
 /// Say which of these segments you keep.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Find(pub Vec<SegmentId>);
+pub(crate) struct Find(pub Vec<SegmentId>);
 
 impl Request for Find {
     const METHOD: &'static str = "find";

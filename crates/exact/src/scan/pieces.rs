@@ -4,7 +4,7 @@
 //! the same way in every attempt; only their holders are looked up afresh. So are *units*, the pieces that a
 //! fragment takes together.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -133,9 +133,15 @@ impl Pieces {
         self.all().flat_map(|piece| &piece.holders).collect()
     }
 
-    /// The partitions that have a piece with no live holder. An unpartitioned piece has rows of them all.
-    pub fn unreachable(&self) -> Vec<u32> {
-        let lost = self.all().filter(|piece| piece.holders.is_empty());
+    /// Each segment with all its holders, once for each of its pieces.
+    pub fn copies(&self) -> impl Iterator<Item = (SegmentId, impl Iterator<Item = &String>)> {
+        self.all().map(|piece| (piece.segment, piece.holders.iter().chain(&piece.spares)))
+    }
+
+    /// The partitions that have a piece with no live holder, or of a segment that is `lost`. An unpartitioned piece has
+    /// rows of them all.
+    pub fn unreachable(&self, lost: &HashSet<SegmentId>) -> Vec<u32> {
+        let lost = self.all().filter(|piece| piece.holders.is_empty() || lost.contains(&piece.segment));
         let lost: Option<BTreeSet<u32>> = lost.map(|piece| piece.partition).collect();
         lost.map_or_else(|| (0..self.partitions).collect(), Vec::from_iter)
     }
@@ -294,7 +300,7 @@ mod tests {
 
     #[test]
     fn a_lost_unpartitioned_segment_holds_up_every_partition() {
-        assert_eq!(pieces(&[(Some(0), "a"), (Some(2), ""), (None, "a")]).unreachable(), [2]);
-        assert_eq!(pieces(&[(Some(0), "a"), (None, "")]).unreachable(), [0, 1, 2, 3]);
+        assert_eq!(pieces(&[(Some(0), "a"), (Some(2), ""), (None, "a")]).unreachable(&HashSet::new()), [2]);
+        assert_eq!(pieces(&[(Some(0), "a"), (None, "")]).unreachable(&HashSet::new()), [0, 1, 2, 3]);
     }
 }

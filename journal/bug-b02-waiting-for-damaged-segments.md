@@ -1,0 +1,16 @@
+# B02: a query said `running` while it waited for a segment with no sound copy
+
+**How it showed.** With every copy of a segment damaged, an exact-only query said `running` for ever.
+
+**Found by.** An engineer who was mending the fixes near it.
+
+**Cause.** A partition counted as unreachable only if its holders were silent. These answered, so attempt after attempt failed in silence. A query with estimates comes to the same path after 12 s.
+
+**Fix.** After an attempt has failed for no want of memory, the holders are asked which of its segments they keep. One that none of them keeps holds its partition up, and is asked after before
+each further attempt. The query gives up its turn between those, and ends when a copy is back.
+
+**Test.** `test_B02_*` in `tests/defects/test_durability.py` and `test_waits.py`.
+
+**Cost.** One more call to each holder after such a failure.
+
+**Who tried to break it.** Nobody yet.
