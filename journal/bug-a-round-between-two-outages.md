@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What is left.** In 20 more random outages nothing narrowed. In 18 on a starved, unoptimised build, two queries each showed one round at the instant that their paused coordinator woke. Those seem to have been on their way as it was paused, which no check can rule out. `test_a_coordinator_that_wakes_*` in tests/defects/test_remnants.py shows it, and is expected to fail.
+**What is left.** In 20 more random outages nothing narrowed. In 18 on a starved, unoptimised build, two queries each showed one round at the instant that their paused coordinator woke. Those seem to have been on their way as it was paused, [which is now far rarer](bug-a-round-that-waits-on-its-way-out.md).
 
 **Who tried to break it.** A tester who did not write it ran 150 queries of seven shapes through 39 more random outages, with one copy and with two. Each ended with DuckDB's answer. Twice one round came at the instant that its paused coordinator woke, as above, and nothing else narrowed.

@@ -17,7 +17,6 @@ use ballpark_exact::checked_rows;
 use ballpark_execute::Contender;
 use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, OnlinePlan, Statement};
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, select_all};
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
@@ -27,7 +26,7 @@ use super::admission::Admission;
 use super::analysis::Analysis;
 use super::online::USABLE;
 use super::publisher::{Feed, Publisher, Round};
-use super::reach::Sources;
+use super::reach::{Reach, Sources};
 use super::rounds::BEYOND_DOUBT;
 use super::route::Route;
 use super::run::{Ending, Run};
@@ -320,8 +319,8 @@ impl<'a> Nested<'a> {
         let target = self.run.request.until.unwrap_or(USABLE);
         let round = Round { grain: None, route: Route::even(1), fractions, answer, refocus: None };
         let (stops, peers) = (self.run.request.until.is_some_and(within), &self.run.coordinator.peers);
-        let sources = self.blocks.iter().filter_map(|block| block.sources.as_ref());
-        if !stops && join_all(sources.map(|it| it.are_in_reach(peers)).collect_vec()).await.contains(&false) {
+        let reach = Reach::of(self.blocks.iter().filter_map(|block| block.sources.as_ref()), peers);
+        if !stops && !self.run.publisher.is_in_reach(reach).await {
             self.run.publisher.hold(round);
             return Ok(error);
         }

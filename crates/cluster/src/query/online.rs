@@ -16,7 +16,7 @@ use super::analysis::Analysis;
 use super::costs::{Capacity, GUESSED_COST, Spent};
 use super::pacing::likely_need;
 use super::publisher::Round;
-use super::reach::Sources;
+use super::reach::{Reach, Sources};
 use super::resume::Grain;
 use super::ripple::Ripple;
 use super::rounds::{Question, Rounds, Step};
@@ -170,8 +170,8 @@ impl<'a> Online<'a> {
         let round = Round { grain, route: self.rounds.route.clone(), fractions, answer, refocus };
         // A query that stops here needs no more partitions, and a block's are looked after by its outer query.
         let stops = self.run.request.until.is_some_and(within);
-        if !stops && self.run.outer.is_none() && !self.sources.are_in_reach(&self.run.coordinator.peers).await
-        {
+        let reach = Reach::of([&self.sources], &self.run.coordinator.peers);
+        if !stops && self.run.outer.is_none() && !self.run.publisher.is_in_reach(reach).await {
             self.run.publisher.hold(round);
             return Ok(false);
         }

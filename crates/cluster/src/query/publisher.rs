@@ -13,8 +13,9 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
 use ballpark_exact::bytes_to_send;
 use ballpark_plan::{Answer, Interest};
-use futures::StreamExt;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::{Class, Ticket};
 use super::pacing::MOST_STEPS;
+use super::reach::Reach;
 use super::resume::{Bookmark, Grain};
 use super::route::Route;
 use super::run::Ending;
@@ -43,6 +45,9 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const REPLAYING: &str =
     "Resumed here. The last update that had rows stands until this coordinator has caught up.";
 
+const AMBIGUOUS: &str = "Some rows have no bounds, since other groups may take their places and their keys would not \
+                         show it. Select every key of the groups.";
+
 pub(super) struct Publisher {
     next: Update,
     bookmark: Bookmark,
@@ -62,7 +67,11 @@ pub(super) struct Publisher {
     overload: watch::Sender<Option<Error>>,
     latest: Arc<Mutex<Update>>,
     refocus: LatestRefocus,
+    reach: LatestReach,
 }
+
+/// Of the last round that was published.
+type LatestReach = Arc<Mutex<Option<Arc<Reach>>>>;
 
 /// With the answer that it stands behind.
 type LatestRefocus = Arc<Mutex<Option<(Arc<Answer>, Arc<Refocus>)>>>;
@@ -83,6 +92,7 @@ pub(super) struct Feed {
     pub began: Instant,
     cancellation: CancellationToken,
     refocus: LatestRefocus,
+    reach: LatestReach,
     /// The last answer that was made again: the one that it stands for, and the focus that it shows.
     refocused: Option<(Arc<Answer>, Option<Interest>, Arc<Answer>)>,
 }
@@ -123,12 +133,14 @@ impl Publisher {
         let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
         let latest = Arc::new(Mutex::new(next.clone()));
         let (refocus, cancellation) = (LatestRefocus::default(), Default::default());
+        let reach = LatestReach::default();
         let feed = Feed {
             updates: receiver,
             latest: latest.clone(),
             began,
             cancellation,
             refocus: refocus.clone(),
+            reach: reach.clone(),
             refocused: None,
         };
         let (age_at_start, published, shows_estimates) =
@@ -148,6 +160,7 @@ impl Publisher {
             overload: watch::Sender::new(None),
             latest,
             refocus,
+            reach,
         };
         if publisher.bookmark.is_background {
             publisher.ticket.move_to(Class::Background);
@@ -249,6 +262,15 @@ impl Publisher {
         self.held.push(round);
     }
 
+    /// Whether a round may be published. Its client's end asks again, if it is late in sending it.
+    pub async fn is_in_reach(&mut self, reach: Reach) -> bool {
+        let is_so = reach.holds().await;
+        if is_so {
+            *self.reach.lock() = Some(Arc::new(reach));
+        }
+        is_so
+    }
+
     /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
     pub fn round(&mut self, round: Round) -> bool {
         for held in std::mem::take(&mut self.held) {
@@ -269,6 +291,10 @@ impl Publisher {
         (self.bookmark.grain, self.bookmark.route) = (grain, route);
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
+            self.next.notice.take_if(|notice| notice == AMBIGUOUS);
+            if answer.is_ambiguous {
+                self.next.notice.get_or_insert_with(|| AMBIGUOUS.into());
+            }
             self.next.answer = Arc::new(answer);
             *self.refocus.lock() = refocus.map(|refocus| (self.next.answer.clone(), Arc::new(refocus)));
         }
@@ -307,7 +333,7 @@ impl Publisher {
             self.ticket.note_answer();
         }
         self.next.unreachable.clear();
-        self.next.notice.take_if(|notice| notice == REPLAYING);
+        self.next.notice.take_if(|notice| notice == REPLAYING || notice == AMBIGUOUS);
         match ending {
             Ok(Ending::Exact(rows)) => {
                 self.advance_to(&vec![1.0; self.next.inputs.len()]);
@@ -386,20 +412,57 @@ impl Feed {
         self.refocused.as_ref().map_or(published, |(.., answer)| answer).clone()
     }
 
+    /// A round can wait here while this coordinator is paused or its client is slow, and an outage may begin meanwhile.
+    /// Returns whether the round may still be sent. It may not if the query has ended before the outage has.
+    fn clearance(&self) -> impl Future<Output = bool> + use<> {
+        let (reach, latest) = (self.reach.clone(), self.latest.clone());
+        async move {
+            loop {
+                let Some(newest) = reach.lock().clone() else { return true };
+                if newest.is_fresh() || newest.holds().await {
+                    return true;
+                } else if latest.lock().state.is_final() {
+                    return false;
+                }
+                tokio::time::sleep(PROGRESS_EVERY).await;
+            }
+        }
+    }
+
     /// `owned` lives until the last update has been taken, or the stream is dropped.
     pub fn into_stream(mut self, owned: impl Send + 'static) -> BoxStream<'static, Update> {
         let mut last = self.latest.lock().clone();
         let stream = async_stream::stream! {
-            for seq in 0.. {
+            // An update with a new round, until that is cleared.
+            let mut waiting: Option<(Update, BoxFuture<'static, bool>)> = None;
+            let (mut seq, mut due) = (0, Instant::now() + HEARTBEAT);
+            loop {
+                let is_waiting = waiting.is_some();
                 tokio::select! {
                     biased;
                     () = self.cancellation.cancelled() => last.state = State::Cancelled,
-                    news = self.updates.recv() => match news {
+                    Some(is_cleared) = OptionFuture::from(waiting.as_mut().map(|it| &mut it.1)) => {
+                        let Some((update, _)) = waiting.take().filter(|_| is_cleared) else { continue };
+                        last = update;
+                    }
+                    news = self.updates.recv(), if !is_waiting => match news {
+                        Ok(update) if !update.state.is_final() && !Arc::ptr_eq(&update.answer, &last.answer) => {
+                            waiting = Some((update, self.clearance().boxed()));
+                            continue;
+                        }
                         Ok(update) => last = update,
-                        Err(RecvError::Lagged(_)) => continue,
+                        Err(RecvError::Lagged(_)) => {
+                            seq += 1;
+                            continue;
+                        }
                         Err(RecvError::Closed) => last.state = State::Cancelled,
                     },
-                    () = tokio::time::sleep(HEARTBEAT) => {}
+                    () = tokio::time::sleep_until(due.into()) => {
+                        let latest = self.latest.lock();
+                        if is_waiting && !latest.state.is_final() {
+                            (last.state, last.unreachable) = (latest.state, latest.unreachable.clone());
+                        }
+                    }
                 }
                 // A query has stopped for the focus that it had then.
                 let answer = match last.state {
@@ -412,6 +475,7 @@ impl Feed {
                     break;
                 }
                 yield Update { answer, ..last.clone() };
+                (seq, due) = (seq + 1, Instant::now() + HEARTBEAT);
             }
             drop(owned);
             yield last;

@@ -3,12 +3,14 @@
 //! That a round is whole does not show that. Its rows may have been read well before it is published: it waits for its
 //! slowest task, for a shuffle's owners, for other blocks, or for its coordinator. So the holders of a round that has
 //! taken long are asked whether they are still there. If some segment has none, the round is held back until the next is whole.
+//! They are asked again if the round then waits on its way to the client, as it does in a coordinator that is paused.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use ballpark_transport::Peers;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
@@ -27,6 +29,32 @@ pub(super) struct Sources {
     silent: HashSet<String>,
 }
 
+/// The question whether all that a round was read from is still there.
+pub(super) struct Reach {
+    /// One for each block.
+    sources: Vec<Sources>,
+    peers: Peers,
+    /// Before its first answer, which a pause may make old.
+    asked: Instant,
+}
+
+impl Reach {
+    pub fn of<'a>(sources: impl IntoIterator<Item = &'a Sources>, peers: &Peers) -> Self {
+        Self { sources: sources.into_iter().cloned().collect(), peers: peers.clone(), asked: Instant::now() }
+    }
+
+    /// Whether its first answer still stands.
+    pub fn is_fresh(&self) -> bool {
+        self.asked.elapsed() < LATELY
+    }
+
+    pub async fn holds(&self) -> bool {
+        !join_all(self.sources.iter().map(|it| it.are_in_reach(&self.peers)).collect_vec())
+            .await
+            .contains(&false)
+    }
+}
+
 impl Sources {
     pub fn new() -> Self {
         Self { began: Instant::now(), stages: Vec::new(), silent: HashSet::new() }
@@ -40,7 +68,7 @@ impl Sources {
     }
 
     /// It waits only until every segment has a holder that has answered, or one has none that is not silent.
-    pub async fn are_in_reach(&self, peers: &Peers) -> bool {
+    async fn are_in_reach(&self, peers: &Peers) -> bool {
         if self.began.elapsed() < LATELY {
             return true;
         }

@@ -1,0 +1,96 @@
+"""Queries that had no end, or did not say what they were waiting for."""
+
+import itertools
+import shutil
+import time
+
+import pytest
+from harness import assert_same, eventually
+from test_durability import rot
+from test_liveness import Query, start  # noqa: F401
+
+pytestmark = pytest.mark.apart
+
+
+@pytest.mark.parametrize("total", ["SUM(sqrt(a.id + b.id))", "SUM(sqrt(a.id + b.id)), MAX(b.name)"], ids=["estimated", "exact_only"])
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "WHERE b.id IN (SELECT odd FROM c WHERE odd IN (SELECT id FROM a))",
+        "WHERE b.id + 2 IN (SELECT odd FROM c)",
+        "WHERE b.half IN (SELECT odd FROM c)",
+        "LEFT JOIN c ON even = b.id WHERE even IS NULL",
+    ],
+    ids=["nested", "expression", "repeated", "left_join"],
+)
+def test_H24_a_hot_key_is_not_listed_before_it_is_dropped_in_another_way(start, rest, total):  # noqa: F811
+    """Each condition keeps the odd ids of b, and so none of the hot key's 2 x 10^10 pairs."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, i % 200000 AS half, if(i % 2 = 0, 0, i) AS k, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i % 200000 * 2 + 1 AS odd, odd - 1 AS even, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
+    query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}")
+    assert query.outcome(8) == "exact"
+    wanted = cluster.duckdb.execute(f"SELECT {total} FROM a JOIN (FROM b WHERE k > 0) b ON a.k = b.k {rest}").fetchall()
+    assert_same(query.lines[-1]["rows"], wanted)
+
+
+def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("t", "SELECT range AS v FROM range(600000)")
+    for comparison, count in [("> ALL", 40_000), ("<= ANY", 560_000), ("= ALL", 0)]:
+        query = Query(cluster, f"SELECT COUNT(*) FROM t WHERE v {comparison} (SELECT v FROM t WHERE v < 560000)")
+        assert query.outcome(8) == "exact" and query.lines[-1]["rows"] == [[count]]
+
+
+def test_the_extremes_of_a_subquery_decide_as_all_its_rows_would(up):
+    cluster = up("--workers 1 --layout fixed")
+    floats = "['-inf', '-0.0', '0.0', '1.5', 'nan'][v + 1]::DOUBLE"
+    rows = "SELECT range AS id, nullif(id, 5) AS v, v / 2 AS half FROM range(6)"
+    cluster.load("t", f"SELECT *, {floats} AS f, (v + 8)::TEXT AS s, DATE '2026-01-01' + v::INT AS d FROM ({rows})")
+    pairs = [("v", "v"), ("v", "half"), ("f", "f"), ("s", "s"), ("d", "d")]
+    for (ours, theirs), some in itertools.product(pairs, ["id < 0", "id = 2", "id IN (1, 2)", "id < 5", "id IN (2, 5)", "id = 5"]):
+        for op, quantifier in itertools.product(["<", "<=", ">", ">=", "=", "<>"], ["ALL", "ANY"]):
+            test = f"{ours} {op} {quantifier} (SELECT {theirs} FROM t WHERE {some})"
+            cluster.check(f"SELECT id, true FROM t WHERE {test} UNION ALL SELECT id, false FROM t WHERE NOT ({test})")
+
+
+@pytest.mark.parametrize("rows", [1000, 600_000])
+def test_B02_a_query_waits_for_damaged_segments_until_a_sound_copy_is_back(up, rows):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", f"SELECT range AS k, md5(range::TEXT) AS s FROM range({rows})")
+    cluster.kill("worker-0")
+    segments, sound = cluster.dir / "data/worker-0/segments", cluster.folder / "sound"
+    shutil.copytree(segments, sound)
+    for file in cluster.dir.glob("data/worker-*/segments/*"):
+        rot(file)
+    cluster.start("worker-0")
+    query = Query(cluster, "SELECT MAX(s), SUM(k) FROM t")
+    eventually(lambda: len(query.lines) > 8 and all(line["state"] == "waiting" for line in query.lines[-8:]), 30)
+    cluster.kill("worker-0")
+    shutil.copytree(sound, segments, dirs_exist_ok=True)
+    cluster.start("worker-0")
+    assert query.outcome(120) == "exact"
+    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute("SELECT MAX(s), SUM(k) FROM t").fetchall())
+
+
+def test_a_round_that_has_waited_for_its_client_is_not_sent_in_an_outage(up):
+    """The client reads nothing at first, so rounds queue up as they do in a coordinator that is paused. Each line says when it left."""
+    cluster = up("--workers 2 --copies 1 --layout fixed")
+    cluster.load("t", "SELECT repeat('k', 1000) || i % 1000 AS name, hash(i) % 100 AS x FROM range(1000000) r(i)")
+    asked = time.monotonic()
+    updates = cluster.updates("SELECT name, AVG(x) FROM t GROUP BY 1", max_step=1 / 128, max_rows=1000)
+    first = next(update for update in updates if update["rows"])
+    time.sleep(3)
+    cluster.pause("worker-1")
+    late, read = 1000 * (time.monotonic() - asked + 1), first["inputs"]
+    time.sleep(2)
+    try:
+        for update in updates:
+            if update["state"] != "running":
+                break
+            assert update["elapsed_ms"] < late or update["inputs"] == read
+            read = update["inputs"]
+    finally:
+        cluster.resume("worker-1")
+    assert [update, *updates][-1]["state"] == "exact"
