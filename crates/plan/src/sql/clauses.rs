@@ -194,7 +194,8 @@ pub fn of_comparison(expr: &Expr) -> Option<Expr> {
                 return None;
             }
             // As in DuckDB, a NULL in a tuple equals another.
-            let same = |(a, b): (&Expr, &Expr)| Expr::IsNotDistinctFrom(a.clone().into(), b.clone().into());
+            let apart = |field: &Expr| Box::new(Expr::Nested(field.clone().into()));
+            let same = |(a, b): (&Expr, &Expr)| Expr::IsNotDistinctFrom(apart(a), apart(b));
             let equalities = left.iter().zip(right).map(same);
             equalities
                 .reduce(|a, b| Expr::BinaryOp { left: a.into(), op: And, right: b.into() })
@@ -290,10 +291,10 @@ pub fn negate_base(expr: &mut Expr) {
         negate_base(&mut base);
         *expr = Expr::BinaryOp { left: base.into(), op: BinaryOperator::PGExp, right: right.clone() };
     }
-    if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
+    if let Expr::UnaryOp { op: sign @ (UnaryOperator::Minus | UnaryOperator::Plus), expr: power } = expr
         && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = &**power
     {
-        let mut base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: left.clone() };
+        let mut base = Expr::UnaryOp { op: *sign, expr: left.clone() };
         negate_base(&mut base);
         *expr = Expr::BinaryOp { left: base.into(), op: BinaryOperator::PGExp, right: right.clone() };
     }

@@ -119,9 +119,28 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if tokens.iter().any(hides_code) {
         return Err(ParserError::ParserError("a comment has a carriage return in it".into()));
     }
-    Parser::new(dialect)
-        .with_tokens_with_locations(tokens.into_iter().flat_map(part_sign).collect())
-        .parse_statements()
+    if tokens.iter().any(|it| matches!(it.token, Token::HexStringLiteral(_))) {
+        return Err(ParserError::ParserError("hexadecimal constants are not supported".into()));
+    }
+    let tokens = part_isnull(tokens).into_iter().flat_map(part_sign).collect();
+    Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
+}
+
+/// The parser takes the `ISNULL` of `x ISNULL` for an alias.
+fn part_isnull(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is = |token: &Token, word: &str| matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word));
+    let words =
+        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
+    let tests =
+        words.chain([(0, &Token::EOF)]).tuple_windows().filter(|((_, before), (_, word), (_, after))| {
+            is(word, "isnull") && !is(before, "as") && **before != Token::Period && **after != Token::LParen
+        });
+    for at in tests.map(|(_, (at, _), _)| at).collect_vec().into_iter().rev() {
+        let span = tokens[at].span;
+        tokens
+            .splice(at..=at, ["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span)));
+    }
+    tokens
 }
 
 /// The tokenizer takes the `>-` of `x>-1` for an operator of its own.
