@@ -1,12 +1,17 @@
 """What comes in, goes out or is joined at the edge of what its format or its memory allows."""
 
 import datetime
+import socket
+import struct
+from urllib.parse import urlparse
 
 import ballpark
 import duckdb
 import pandas as pd
 import psycopg
 import pytest
+from harness import Refused, eventually
+from test_liveness import ENDLESS
 from test_security import ONE, postgres
 
 
@@ -77,3 +82,38 @@ def test_a_cancel_between_the_messages_of_a_statement_is_not_forgotten(up):
         wire.pipeline_sync()
         assert wire.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
         db.close()
+
+
+def test_a_cancel_that_reaches_another_coordinator_is_passed_on(up):
+    cluster = up("--workers 1 --coordinators 2")
+    here, there = (("127.0.0.1", urlparse(url).port) for url in cluster.urls)
+
+    def send(kind, body):
+        client.sendall(kind + struct.pack("!i", len(body) + 4) + body)
+
+    def receive(kind):
+        while True:
+            its, length = struct.unpack("!ci", replies.read(5))
+            body = replies.read(length - 4)
+            if its == kind:
+                return body
+
+    with socket.create_connection(here, timeout=30) as client, client.makefile("rb") as replies:
+        send(b"", struct.pack("!i", 3 << 16) + b"user\0u\0\0")
+        send(b"p", cluster.token.encode() + b"\0")
+        key = receive(b"K")
+        send(b"Q", ENDLESS.encode() + b"\0")
+        eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
+        with socket.create_connection(there) as other:
+            other.sendall(struct.pack("!ii", 8 + len(key), 80877102) + key)
+        eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 20)
+        assert b"C57014" in receive(b"E")
+
+
+def test_rare_spellings_mean_what_they_do_in_duckdb(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id, NULLIF(i, 2) AS n FROM range(1, 5) r(i)")
+    for value in ["n ISNULL", "n + 1 isnull AS isnull", "- +id ^ 2", "(id > 2, id) = (id > 3 OR id < 2, id)", "(id, true) = (id, n IS NULL)"]:
+        cluster.check(f"SELECT id, {value} FROM t")
+    with pytest.raises(Refused, match="hexadecimal"):
+        cluster.sql("SELECT 0x10")

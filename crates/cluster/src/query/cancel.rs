@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::{RunningQuery, admission, nonces, steer};
+use super::{RunningQuery, admission, interrupts, nonces, steer};
 use crate::{Caller, Coordinator};
 
 /// How long a client waits for the other coordinators.
@@ -115,7 +115,7 @@ pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>)
     let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
     let (obeyed, signer) = (Arc::new(Obeyed::default()), coordinator.catalog.signer().clone());
     let router = nonces::routes(admission::routes(router, coordinator), coordinator);
-    steer::routes(router, coordinator)
+    steer::routes(interrupts::routes(router, coordinator), coordinator)
         .call(move |cancel: Cancel| {
             let is_genuine = signer.has_signed(Cancel::METHOD, &cancel.signed_part(), &cancel.signature);
             ready(Ok(

@@ -9,6 +9,7 @@ mod admission;
 mod analysis;
 mod cancel;
 mod costs;
+mod interrupts;
 mod local;
 mod metrics;
 mod nested;
@@ -52,6 +53,7 @@ use tracing::Instrument;
 use self::admission::{Admission, Ticket};
 use self::cancel::Undelivered;
 pub(crate) use self::cancel::{coordinator_routes, worker_routes};
+pub use self::interrupts::Interrupt;
 use self::metrics::Metrics;
 use self::planner::Planner;
 use self::publisher::Publisher;
@@ -81,6 +83,7 @@ pub(crate) struct Queries {
     undelivered: Undelivered,
     unread: Arc<unread::Ledger>,
     nonces: Arc<nonces::Nonces>,
+    connections: Arc<interrupts::Connections>,
     metrics: Metrics,
     ended_shuffles: Ended,
     scans: SharedScans,
@@ -104,6 +107,7 @@ impl Queries {
             undelivered: Undelivered::default(),
             unread: Arc::default(),
             nonces: Arc::default(),
+            connections: Arc::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
             scans: SharedScans::new(share_reads),

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use ballpark_cluster::Interrupt;
 use ballpark_error::{Error, Result};
 use ballpark_plan::afford_tokens;
 use futures::FutureExt;
@@ -32,6 +33,7 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::SecretKey;
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -70,7 +72,13 @@ pub struct Postgres {
 
 impl Postgres {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        Self { gateway, connections: Arc::default() }
+        let connections = Arc::<ConnectionManager>::default();
+        let known = connections.clone();
+        gateway.coordinator.on_interrupt(Box::new(move |Interrupt { connection, secret }| {
+            let known = known.clone();
+            async move { known.cancel(connection, &SecretKey::Bytes(secret.into())).await }.boxed()
+        }));
+        Self { gateway, connections }
     }
 
     pub async fn serve(

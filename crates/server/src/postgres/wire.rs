@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use ballpark_cluster::Interrupt;
 use ballpark_error::{Error, Kind};
 use bytes::BytesMut;
 use futures::{SinkExt, StreamExt};
@@ -61,7 +62,8 @@ pub async fn greet(
         }
         // Most clients send these in the clear, whatever the connection that they cancel.
         Some(In::CancelRequest(request)) => {
-            server.connections.cancel(request.pid, &request.secret_key).await;
+            let (connection, secret) = (request.pid, request.secret_key.to_bytes().into());
+            server.gateway.coordinator.interrupt(Interrupt { connection, secret }).await;
             return Ok(None);
         }
         _ => return Ok(None),
