@@ -1482,3 +1482,15 @@ def test_a_last_field_with_no_header_is_skipped_again_beside_renamed_ones_and_a_
         (folder / "rows.csv").write_text("1,2,3\n")
         cluster.run("load", "t", folder.parent, "--header", "no", "--rename", "column0=a,column1=b", "--skip", "column2")
     assert cluster.sql("SELECT * FROM t ORDER BY day") == [[1, 2, 1], [1, 2, 2]]
+
+
+def test_a_name_in_a_bucket_means_what_bears_it(up, store):
+    cluster, (s3, variables) = up(SMALL), store
+    objects = {"made/a.csv": 1, "k/events": 2, "k/events/a.csv": 3, "k/d[1].csv": 4, "k/d1.csv": 5, "k/e[1]/a.csv": 6, "k/e1/a.csv": 7}
+    s3.put_object(Bucket="lake", Key="made/", Body="")
+    for key, n in objects.items():
+        s3.put_object(Bucket="lake", Key=key, Body=f"n\n{n}\n")
+    sources = {"made": 1, "made/*.csv": 1, "k/events": 2, "k/events/": 3, "k/d[1].csv": 4, "k/d[12].csv": 5, "k/e[1]": 6}
+    for at, (source, n) in enumerate(sources.items()):
+        cluster.run("load", f"t{at}", f"s3://lake/{source}", env=variables)
+        assert column(cluster, f"SELECT n FROM t{at}") == [n], source

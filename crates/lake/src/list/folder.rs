@@ -44,14 +44,16 @@ pub fn find(place: &str) -> Result<Found> {
         };
     }
     let (store, key) = store_of(place)?;
-    if pattern.is_some() || key.is_root() {
+    if key.is_root() {
         return Ok(pattern.unwrap_or(Found::Folder));
     }
-    match wait(store.head(&key)) {
+    // Here too, what is there means itself.
+    match (wait(store.head(&key)), pattern) {
         // Some stores show a folder as an empty object.
-        Ok(object) if object.size > 0 => Ok(Found::File(remote(split(place)?.0, object))),
-        Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Found::Folder),
-        Err(error) => Err(failure(error)),
+        (Ok(object), _) if object.size > 0 => Ok(Found::File(remote(split(place)?.0, object))),
+        (_, Some(pattern)) => Ok(if has_files(place)? { Found::Folder } else { pattern }),
+        (Ok(_) | Err(object_store::Error::NotFound { .. }), None) => Ok(Found::Folder),
+        (Err(error), None) => Err(failure(error)),
     }
 }
 
@@ -142,7 +144,9 @@ fn under(folder: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<File>> {
         return walk(Path::new(&format!("{folder}/")), 0, is_wanted, &mut files).map(|()| files);
     }
     let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
-    wait(store.list(Some(&key)).map_ok(|object| remote(bucket, object)).try_collect()).map_err(failure)
+    // A folder may have a marker, which is listed under the folder's own name.
+    let objects = store.list(Some(&key)).try_filter(|object| std::future::ready(object.location != key));
+    wait(objects.map_ok(|object| remote(bucket, object)).try_collect()).map_err(failure)
 }
 
 /// A folder that cannot be read is an error, since its rows would be missed.

@@ -216,7 +216,14 @@ impl Listing {
         if iceberg::metadata_stem(place).is_some() && options.format.is_none() {
             return iceberg::list(place, self);
         }
-        let mut files = match folder::find(place)? {
+        let found = match folder::find(place)? {
+            // An object may have the name of a folder.
+            Found::File(_) if source.ends_with('/') && is_remote(place) && folder::has_files(place)? => {
+                Found::Folder
+            }
+            found => found,
+        };
+        let mut files = match found {
             Found::Pipe(pipe) => return self.add_copy(source, pipe),
             Found::Folder if options.format.is_none() && delta::is_at(place)? => {
                 return delta::list(place, self);
