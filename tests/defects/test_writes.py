@@ -14,6 +14,7 @@ import pyarrow as pa
 import pytest
 from harness import BINARY, Refused, eventually
 from test_durability import copies_by_segment, count, count_or_none, data_dir, destroy, held, ids, parquet, peak_mib, publishing, status
+from test_operations import stream
 
 
 def tables(cluster):
@@ -593,3 +594,34 @@ def test_an_insert_that_overlaps_a_swap_of_two_columns_names_does_not_swap_its_v
         *_, last = [first, *updates]
         assert last["state"] == "exact" or last["error"]["code"] == "table_changed", last
         assert cluster.sql(f"SELECT * FROM {table}") == [[1, 2]] * (last["state"] == "exact")
+
+
+def test_an_undo_brings_back_no_file_that_sync_has_loaded_again(up):
+    cluster = up("--workers 2")
+    source, file = cluster.folder / "source", cluster.folder / "source/1.parquet"
+    for n in range(2):
+        parquet(cluster, f"source/{n}.parquet", ids(100 * n, 100 * n + 100))
+
+    def sync():
+        return cluster.run("sync", "t", source, "--follow-deletions").stdout.split("as load ")[-1].strip(".\n")
+
+    sync()
+    file.rename(cluster.folder / "away")
+    mistake = sync()
+    (cluster.folder / "away").rename(file)
+    again = sync()
+    assert f"load {again} has brought" in cluster.run("undo", "t", mistake, check=False).stderr
+    for load in [again, mistake]:
+        cluster.run("undo", "t", load)
+    sync()
+    assert count(cluster) == 200
+
+
+def test_a_long_load_finds_the_note_that_an_earlier_release_left(up):
+    """That had the working folder in its name. The name here is what it gave to this very command, in `/`."""
+    cluster = up("--workers 2")
+    cluster.run("load", "t", "-", "--load-id", "before", input="n\n1\n")
+    note = pa.table({"n": [1]}).slice(0, 0).replace_schema_metadata({"ballpark.files": json.dumps({"load id": "before"})})
+    cluster.http("POST", "/v1/tables/t/load?staging=4ee64fe48715+end", stream(note))
+    assert "interrupted before" in cluster.run("load", "t", "-", input="n\n1\n", cwd="/").stdout
+    assert tables(cluster) == {"t": 1}

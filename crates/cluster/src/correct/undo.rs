@@ -57,6 +57,8 @@ impl Coordinator {
         let at = revisions.iter().position(|it| it.version == receipt.version).ok_or_else(too_old)?;
         let load = revisions[at].clone();
 
+        require_not_loaded_again(&load, &standing(&revisions[at + 1..]))?;
+
         let mut replaced = self.segments_at(table, load.version - 1).await?;
         let mut loaded = self.segments_at(table, load.version).await?;
         replaced.retain(|id, _| loaded.remove(id).is_none());
@@ -162,6 +164,21 @@ impl Coordinator {
 pub(super) fn may_get_rows_back(history: &History, table: &Table) -> bool {
     let (_, revisions) = history.revisions(table.id);
     standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
+}
+
+/// A file that a replacement has forgotten is new to the next `sync`. Its old rows must then not come back beside the new ones,
+/// unless a later replacement takes them all away again.
+fn require_not_loaded_again(load: &Revision, later: &[Arc<Revision>]) -> Result<()> {
+    if later.iter().any(|it| it.load_id.is_some() && !it.forgotten_files.is_empty()) {
+        return Ok(());
+    }
+    let mut forgotten = load.forgotten_files.iter().filter(|file| !load.files.contains_key(*file));
+    let loaded_again = |file| {
+        later.iter().find_map(|it| Some((file, it.load_id.as_ref().filter(|_| it.files.contains_key(file))?)))
+    };
+    let Some((file, id)) = forgotten.find_map(loaded_again) else { return Ok(()) };
+    let why = format!("the rows of {file} would come back, and load {id} has brought that file again");
+    Err(Error::user("cannot_undo", format!("the load cannot be undone, since {why}; undo that one first")))
 }
 
 /// Leaves out each load that one of these has undone, and that undo too.

@@ -94,6 +94,7 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
         replacing,
         files_seen: None,
         has_note: AtomicBool::default(),
+        has_former_key: false,
         say,
     };
     if dry_run { job.survey(Depth::Sample).await.map(drop) } else { job.run().await }
@@ -122,6 +123,8 @@ struct Job<'a> {
     files_seen: Option<u64>,
     /// Whether there may be a `note` of its id.
     has_note: AtomicBool,
+    /// Whether it carries on from a note that an earlier release left, which had the working folder in its name.
+    has_former_key: bool,
     say: fn(&str),
 }
 

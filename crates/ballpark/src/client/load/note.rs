@@ -39,11 +39,16 @@ impl Job<'_> {
     }
 
     /// With the files of that load.
-    pub(super) async fn noted_id(&self) -> Result<Option<(String, Arc<Provenance>)>> {
+    pub(super) async fn noted_id(&mut self) -> Result<Option<(String, Arc<Provenance>)>> {
         if !self.needs_note() {
             return Ok(None);
         }
-        let note = self.client.sources(&self.note_name(), None).await?;
+        let mut note = self.client.sources(&self.note_name(), None).await?;
+        if note.table_id.is_none() {
+            self.has_former_key = true;
+            note = self.client.sources(&self.note_name(), None).await?;
+            self.has_former_key = note.table_id.is_some();
+        }
         self.has_note.store(note.table_id.is_some(), Ordering::Relaxed);
         Ok(note.provenance.files.get(ID).cloned().map(|id| (id, note.provenance)))
     }

@@ -38,8 +38,13 @@ impl Job<'_> {
     /// It is the same whenever the same command is run, from whichever folder.
     pub(super) fn staging_key(&self) -> String {
         let Target { sources, reading, shard_key, time_column, .. } = self.target;
-        let sources: Vec<_> = sources.iter().map(|source| from_anywhere(source)).collect();
-        let mut command = json!([sources, reading, self.load_id, shard_key, time_column]);
+        let absolute: Vec<_> = sources.iter().map(|source| from_anywhere(source)).collect();
+        let mut command = match self.has_former_key {
+            true => {
+                json!([sources, std::env::current_dir().ok(), reading, self.load_id, shard_key, time_column])
+            }
+            false => json!([absolute, reading, self.load_id, shard_key, time_column]),
+        };
         // A pipe has the same name whatever comes through it, so only the condition tells such commands apart.
         if let Some(Replacing::Where(condition)) = &self.replacing
             && self.listing.files.iter().any(|file| file.copy_of.is_some())

@@ -119,6 +119,7 @@ async fn catch_up(
         replacing,
         files_seen: Some(loaded.digest_of_files()),
         has_note: false.into(),
+        has_former_key: false,
         say,
     }
     .run()
