@@ -8,10 +8,13 @@ that table while the restore ran. The restored view then shared all of the close
 **Cause.** [Only the view guards what it reads](bug-loader-widens-a-view.md), and views are restored last.
 
 **Fix.** Just before the views are made, and again after, the cluster closes each that reads something closed together with something that is not as the backup has it.
-The command warns of them. A change that lands between the first check and the making of its view is found by the second, a moment later.
+The command warns of them.
 
-**Test.** `test_a_loader_does_not_widen_a_view_by_way_of_its_restore` in tests/defects/test_sharing.py.
+A tester who did not write that read the table through the view between the two checks. So each such view has a placeholder from the restore's start, which names the same
+and cannot be read. It guards them as the view will. The checks remain, for what the cluster had before.
 
-**Cost.** Two more requests. If loads begin before the restore has ended, an admin must grant such views again.
+**Test.** `test_a_loader_does_not_widen_a_view_by_way_of_its_restore` and `test_a_restore_that_is_run_again_*` in tests/defects/test_sharing.py.
 
-**Who tried to break it.** Nobody yet.
+**Cost.** Three more requests, and an entry for each placeholder. A restore that is broken off leaves those, and the next replaces them.
+
+**Who tried to break it.** Nobody yet, since the placeholders.

@@ -946,7 +946,7 @@ def test_a_loader_does_not_widen_a_view_by_way_of_its_restore(up, how):
     old.sql("CREATE VIEW allowed AS SELECT region FROM a_regions")
     old.sql("CREATE VIEW shared AS SELECT pay FROM payroll WHERE region IN (SELECT region FROM allowed)")
     old.run("backup", folder := old.folder / "backup")
-    loader = new.tokens["loader"]
+    loader, refusals = new.tokens["loader"], []
     if how == "a view of that name":
         new.sql("CREATE VIEW allowed AS SELECT 'us' AS region", token=loader)
 
@@ -958,7 +958,8 @@ def test_a_loader_does_not_widen_a_view_by_way_of_its_restore(up, how):
             while "Transfer-Encoding" in self.headers and (chunk := self.rfile.read(int(self.rfile.readline(), 16) + 2)[:-2]):
                 body += chunk
             if how == "rows during the restore" and self.path.startswith("/v1/tables/payroll/load"):
-                new.sql("INSERT INTO a_regions VALUES ('us')", token=loader)
+                for sql in ["INSERT INTO a_regions VALUES ('us')", "CREATE VIEW allowed AS SELECT 'us' AS region"]:
+                    refusals.append(ask(new, sql, loader))
             headers = {name: value for name, value in self.headers.items() if name.lower() != "transfer-encoding"}
             with contextlib.closing(http.client.HTTPConnection(new.urls[0].removeprefix("http://"))) as onward:
                 onward.request(self.command, self.path, body, headers)
@@ -973,7 +974,8 @@ def test_a_loader_does_not_widen_a_view_by_way_of_its_restore(up, how):
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         done = new.run("restore", folder, env={"BALLPARK_URL": f"http://127.0.0.1:{proxy.server_port}"})
         proxy.shutdown()
-    if how == "nothing":
+    assert ["forbidden" in it for it in refusals] == [True, True] * (how == "rows during the restore")
+    if how != "a view of that name":
         assert ask(new, "SELECT * FROM shared", loader) == [[1]] and "warning" not in done.stderr
     else:
         assert "forbidden" in ask(new, "SELECT * FROM shared", loader) and "shared is restored closed" in done.stderr
@@ -1002,3 +1004,24 @@ def test_a_restore_does_not_shut_out_the_admin_who_runs_it(up):
     new.sql("ALTER USER admin SET max_queries = off")
     new.run("restore", folder)
     assert new.sql("SELECT * FROM t") == [[1]]
+
+
+def test_a_restore_that_is_run_again_leaves_no_placeholder_and_lends_no_history(up):
+    old, new = up(ONE), up(ONE)
+    for table in ["payroll", "regions", "gone"]:
+        old.sql(f"CREATE TABLE {table} AS SELECT 1 AS {table}")
+    old.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    eventually(lambda: isinstance(ask(old, "SELECT 1 FROM query_history"), list))
+    views = {"near": "payroll, regions", "far": "near", "broken": "payroll, gone", "asked": "query_history"}
+    for view, source in views.items():
+        old.sql(f"CREATE VIEW {view} AS SELECT * FROM {source}")
+    old.sql("DROP TABLE gone")
+    old.run("backup", folder := old.folder / "backup")
+    (folder / "segments").rename(folder / "away")
+    assert new.run("restore", folder, check=False).returncode != 0
+    assert not isinstance(ask(new, "SELECT * FROM near"), list)
+    (folder / "away").rename(folder / "segments")
+    new.run("restore", folder)
+    assert sorted(row[0] for row in new.sql("SHOW VIEWS")) == ["asked", "far", "near"]
+    assert ask(new, "SELECT * FROM far", new.tokens["reader"]) == [[1, 1]]
+    assert "forbidden" in ask(new, "SELECT * FROM asked", new.tokens["reader"])

@@ -188,13 +188,17 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     if !closed.is_empty() {
         client.ask_any_with(Method::PUT, &["access", "readers"], |request| request.json(&closed)).await?;
     }
+    let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
-        let views = ViewsToRestore { views: views.clone(), unread: unread.collect(), restored: None };
+        let asking = ViewsToRestore { views: views.clone(), unread: unread.collect(), restored: None };
         warn_closed(
-            close_views(client, views).await?,
+            close_views(client, asking).await?,
             "it reads something of this cluster's own that is closed",
         );
+        let reply =
+            client.ask_any_with(Method::PUT, &["access", "placeholders"], |request| request.json(&views));
+        held = reply.await?.json().await.map_err(Error::bug)?;
     }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
@@ -291,12 +295,15 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     if views.is_empty() {
         return Ok(());
     }
-    // Asked before, so that such a view is never open, and after, for what was changed in between.
+    // This is for what the cluster had before the placeholders, or what was then on its way in.
     let mut restored = BTreeSet::from_iter(tables.into_iter().map(|table| table.definition.name));
     let asking =
         |restored| ViewsToRestore { views: views.clone(), unread: BTreeSet::new(), restored: Some(restored) };
     let mut tampered = close_views(client, asking(restored.clone())).await?;
-    restored.extend(restore_views(client, views.clone(), admins_views.as_ref()).await?);
+    restored.extend(restore_views(client, views.clone(), admins_views.as_ref(), &held).await?);
+    for name in held.difference(&restored) {
+        client.execute(format!("DROP VIEW IF EXISTS {}", quoted(name))).await?;
+    }
     tampered.extend(close_views(client, asking(restored)).await?);
     warn_closed(
         tampered,
@@ -326,6 +333,7 @@ async fn restore_views(
     client: &Client,
     views: BTreeMap<String, String>,
     admins: Option<&BTreeSet<String>>,
+    held: &BTreeSet<String>,
 ) -> Result<Vec<String>> {
     let (mut waiting, mut made) = (Vec::from_iter(views), Vec::new());
     loop {
@@ -336,7 +344,8 @@ async fn restore_views(
                 Some(_) => View::OF_ANOTHER_AUTHOR,
                 None => View::OF_AN_UNKNOWN_AUTHOR,
             };
-            match client.execute(format!("{author}CREATE VIEW {} AS {sql}", quoted(name))).await {
+            let verb = if held.contains(name) { "CREATE OR REPLACE" } else { "CREATE" };
+            match client.execute(format!("{author}{verb} VIEW {} AS {sql}", quoted(name))).await {
                 Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
                 outcome => outcome.map(|()| made.push(name.clone()))?,
             }

@@ -1,10 +1,11 @@
 //! The cluster's side of a backup: a list of one snapshot's segments, and the file of each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, PUBLIC, QUERY_HISTORY, RestoredReceipt,
-    Snapshot, Table, is_staged_by_a_load,
+    Snapshot, Table, View, is_staged_by_a_load,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -13,6 +14,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{Caller, Coordinator};
+
+/// How the SQL begins of a view that holds the place of a backup's. There is no such column, so it cannot be read.
+const PLACEHOLDER: &str = "SELECT \"the restore of this view has not ended\" FROM ";
 
 /// Every table, at one snapshot.
 #[derive(Serialize, Deserialize)]
@@ -144,8 +148,8 @@ fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
 fn lending_its_own(mut views: BTreeMap<String, String>, now: &Snapshot) -> BTreeSet<String> {
     views.retain(|name, _| now.require_unused(name).is_ok());
     let is_closed = |name: &String| {
-        name != QUERY_HISTORY
-            && now.require_unused(name).is_err()
+        // Every cluster comes to have a history of its own.
+        (name == QUERY_HISTORY || now.require_unused(name).is_err())
             && !now.access.readers_of(name).contains(PUBLIC)
     };
     let reached = reached_by(&views).into_iter().filter(|(_, names)| names.iter().any(is_closed));
@@ -157,9 +161,9 @@ fn lending_its_own(mut views: BTreeMap<String, String>, now: &Snapshot) -> BTree
 fn tampered_with(
     mut views: BTreeMap<String, String>,
     restored: &BTreeSet<String>,
+    now: &Snapshot,
     history: &History,
 ) -> BTreeSet<String> {
-    let now = history.latest();
     let is_alike = |name: &String, sql: &String| {
         now.views
             .get(name)
@@ -179,6 +183,13 @@ fn tampered_with(
             && names.iter().filter(is_other).any(|other| names.iter().any(|it| it != other && is_closed(it)))
     });
     tampered.map(|(name, _)| name.clone()).collect()
+}
+
+fn without_placeholders(snapshot: &Snapshot) -> Snapshot {
+    let mut rest = snapshot.clone();
+    Arc::make_mut(&mut rest.views)
+        .retain(|_, view| !(view.is_an_admins() && view.sql.starts_with(PLACEHOLDER)));
+    rest
 }
 
 /// All that each view names, by itself or through the others.
@@ -267,11 +278,11 @@ impl Coordinator {
     ) -> Result<Vec<String>> {
         self.catalog.latest().await?;
         let history = self.catalog.referenced();
-        let now = history.latest();
+        let now = &without_placeholders(history.latest());
         unread.retain(|name| views.contains_key(name) && now.require_unused(name).is_ok());
         let lending = match restored {
             None => lending_its_own(views, now),
-            Some(restored) => tampered_with(views, &restored, &history),
+            Some(restored) => tampered_with(views, &restored, now, &history),
         };
         let relations = unread.union(&lending).cloned().collect_vec();
         if !relations.is_empty() {
@@ -280,6 +291,29 @@ impl Coordinator {
             self.define(Change::Access(AccessChange::Grant { relations, grantees, may_read: false })).await?;
         }
         Ok(lending.into_iter().collect())
+    }
+
+    /// Only a view keeps loaders from what it reads, and a backup's views are made last. So until then each that reads something
+    /// closed has a placeholder, which names the same. Returns the names that are so held.
+    pub async fn hold_places(&self, views: BTreeMap<String, String>) -> Result<Vec<String>> {
+        let latest = self.catalog.latest().await?;
+        let (now, mut held) = (without_placeholders(&latest), Vec::new());
+        for (name, reached) in reached_by(&views) {
+            let is_closed = |name: &String| !now.access.readers_of(name).contains(PUBLIC);
+            if reached.len() < 2 || !reached.iter().any(is_closed) || now.require_unused(name).is_err() {
+                continue;
+            }
+            let sql =
+                format!("{PLACEHOLDER}{}", reached.iter().map(|it| ballpark_plan::quoted(it)).join(", "));
+            let (view, or_replace) = (View::new(sql, reached, &now), latest.views.contains_key(name));
+            match self.define(Change::CreateView { name: name.clone(), view, or_replace }).await {
+                Err(error) if !error.is_transient() => {
+                    tracing::warn!(name, %error, "could not hold the place of a view")
+                }
+                made => made.map(|()| held.push(name.clone()))?,
+            }
+        }
+        Ok(held)
     }
 
     /// Takes some of the `receipts` of a backup's table, for the load that is to restore it.

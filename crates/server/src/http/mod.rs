@@ -58,6 +58,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
         .route("/v1/access/views", put(close_views))
+        .route("/v1/access/placeholders", put(hold_places))
         .route("/v1/loads/{id}/receipts", put(restore_receipts))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
@@ -264,6 +265,18 @@ async fn close_views(
         gateway.coordinator.close_views(load::json_body(body).await?).await
     };
     Ok(Json(gateway.audit(&caller, "restore", "views").of(closing).await?))
+}
+
+async fn hold_places(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Json<Vec<String>>, Refusal> {
+    let holding = async {
+        caller.require(Role::Admin, "restore views")?;
+        gateway.coordinator.hold_places(load::json_body(body).await?).await
+    };
+    Ok(Json(gateway.audit(&caller, "restore", "placeholders").of(holding).await?))
 }
 
 async fn restore_receipts(
