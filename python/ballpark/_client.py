@@ -165,7 +165,10 @@ class Client:
             except Error as error:
                 failures += 1
                 if not error.transient:
-                    raise
+                    if failures == 1:
+                        raise
+                    advice = "An earlier attempt may have taken effect, so repeat it only with"
+                    raise Error(error.code, f"{error}. {advice} load_id={options['load_id']!r}") from error
                 if failures >= LAPS * len(self._coordinators):
                     advice = f"To be sure that it lands once, repeat it with load_id={options['load_id']!r}"
                     raise Error(error.code, f"{error}. {advice}", transient=True) from error

@@ -4,6 +4,8 @@ import contextlib
 import datetime
 import decimal
 import gzip
+import http.server
+import itertools
 import json
 import os
 import shutil
@@ -1494,3 +1496,51 @@ def test_a_name_in_a_bucket_means_what_bears_it(up, store):
     for at, (source, n) in enumerate(sources.items()):
         cluster.run("load", f"t{at}", f"s3://lake/{source}", env=variables)
         assert column(cluster, f"SELECT n FROM t{at}") == [n], source
+
+
+@pytest.mark.parametrize("place", ["folder", "bucket"])
+def test_the_files_of_a_delta_table_are_refused_though_its_folder_is_named_like_a_partition(up, tmp_path, store, place):
+    cluster, (s3, variables) = up(SMALL), store
+    deltalake.write_deltalake(table := tmp_path / "all/region=eu", pa.table({"n": [1, 2]}))
+    deltalake.DeltaTable(table).delete("n = 2")
+    for file in filter(Path.is_file, table.rglob("*")):
+        s3.put_object(Bucket="lake", Key=str(file.relative_to(tmp_path)), Body=file.read_bytes())
+    root = tmp_path if place == "folder" else "s3://lake"
+    for source in ["all", "all/*/*.parquet", "all/region=eu/*.parquet", f"all/region=eu/{next(table.glob('*.parquet')).name}"]:
+        assert "a Delta table" in cluster.run("load", "t", f"{root}/{source}", env=variables, check=False).stderr, source
+    cluster.run("load", "t", f"{root}/all/region=eu", env=variables)
+    assert column(cluster, "SELECT n FROM t") == [1]
+
+
+def test_a_load_that_fails_after_a_lost_reply_says_that_it_may_be_in(up, tmp_path):
+    cluster, file = up(SMALL), write(tmp_path / "a.csv", "n\n1\n2\n")
+    attempts = itertools.count()
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        """Leaves one attempt at a load unanswered, and refuses the next."""
+
+        def do_GET(self):
+            try:
+                self.reply(200, cluster.http("GET", self.path).read())
+            except Refused as refusal:
+                self.reply(refusal.status, refusal.body.encode())
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            while "Transfer-Encoding" in self.headers and self.rfile.read(int(self.rfile.readline(), 16) + 2)[:-2]:
+                pass
+            if next(attempts) % 2:
+                self.reply(403, json.dumps({"error": {"code": "forbidden", "message": "no", "transient": False}}).encode())
+
+        def reply(self, status, body):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{proxy.server_port}"
+        assert "only with load id" in cluster.run("load", "t", file, env={"BALLPARK_URL": url}, check=False).stderr
+        with pytest.raises(ballpark.Error, match="only with load_id"):
+            ballpark.Client([url], cluster.token).load("t", pa.table({"n": [1]}))
+        proxy.shutdown()

@@ -158,6 +158,7 @@ impl Client {
         attempt: impl AsyncFn(&Coordinator) -> Result<Result<T>>,
     ) -> Result<T> {
         let (mut first_failure, mut failures) = (None, 0);
+        let id = load.load_id.as_ref().filter(|_| load.staging.is_none());
         loop {
             let coordinator = self.choose();
             let error = match self.while_alive(coordinator, async { Ok(attempt(coordinator).await) }).await {
@@ -168,13 +169,19 @@ impl Client {
                 {
                     error
                 }
-                Ok(Ok(Err(error)) | Err(error)) | Err(error) => return Err(error),
+                Ok(Ok(Err(error)) | Err(error)) | Err(error) => {
+                    // This attempt has loaded nothing, but one whose reply was lost may have.
+                    let Some(id) = id.filter(|_| failures > 0) else { return Err(error) };
+                    let advice = format!(
+                        "An earlier attempt may have taken effect, so repeat it only with load id {id}"
+                    );
+                    return Err(Error { message: format!("{error}. {advice}"), ..error });
+                }
             };
             coordinator.note_failure();
             failures += 1;
             let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
             if failures >= self.first_attempts() && failing_for > OUTAGE / 4 {
-                let id = load.load_id.as_ref().filter(|_| load.staging.is_none());
                 let advice =
                     id.map(|id| format!(". To be sure that it lands once, repeat it with load id {id}"));
                 let message = format!("{error}{}", advice.unwrap_or_default());

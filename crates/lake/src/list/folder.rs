@@ -1,6 +1,6 @@
 //! Files, folders and patterns, alike on this machine and in an object store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -58,8 +58,14 @@ pub fn find(place: &str) -> Result<Found> {
 }
 
 /// The files under a folder that match the pattern, or lie in a folder that does. As in Spark and Hive, a name that starts
-/// with `_` or `.` is that of a marker or of unfinished work, unless it names a partition.
-pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) -> Result<Vec<File>> {
+/// with `_` or `.` is that of a marker or of unfinished work, unless it names a partition. Any folder that is seen to
+/// have the log of a table is added to `logged`.
+pub fn matching(
+    folder: &str,
+    pattern: Option<&str>,
+    notes: &mut Vec<String>,
+    logged: &mut HashSet<String>,
+) -> Result<Vec<File>> {
     let bad_pattern = |error| bad_file(format!("this is no pattern ({error})"));
     let pattern = pattern.map(Pattern::new).transpose().map_err(bad_pattern)?;
     // So that `*.csv` does not go through every folder under this one.
@@ -70,7 +76,12 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
             .all(|(part, name)| Pattern::new(part).is_ok_and(|it| it.matches(name)))
     };
     let below = |file: &File| file.place[folder.len() + 1..].to_owned();
-    let (mut files, passed_over): (Vec<_>, Vec<_>) = (under(folder, &may_lead_to_match)?.into_iter())
+    let all = under(folder, &may_lead_to_match)?;
+    for log in ["/_delta_log/", "/.hoodie/"] {
+        logged.extend(all.iter().filter_map(|file| Some(file.place.split_once(log)?.0.into())));
+    }
+    let (mut files, passed_over): (Vec<_>, Vec<_>) = all
+        .into_iter()
         .filter(|file| matches(pattern.as_ref(), &below(file)))
         .partition(|file| file.bytes > 0 && !is_hidden(&below(file)));
     if let Some(first) = passed_over.iter().find(|file| file.bytes > 0) {

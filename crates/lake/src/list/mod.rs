@@ -5,7 +5,7 @@ mod folder;
 mod iceberg;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -71,6 +71,8 @@ pub struct Listing {
     fields: BTreeMap<i32, String>,
     /// The folders that were searched, each with its pattern.
     searched: Vec<(String, Option<String>)>,
+    /// The folders under those that were seen to have the log of a table.
+    logged: HashSet<String>,
     /// Files without a name, which last for as long as they are open.
     copies: Vec<std::fs::File>,
 }
@@ -198,7 +200,7 @@ impl Listing {
     }
 
     fn search(&mut self, folder: String, pattern: Option<String>) -> Result<Vec<File>> {
-        let files = folder::matching(&folder, pattern.as_deref(), &mut self.notes)?;
+        let files = folder::matching(&folder, pattern.as_deref(), &mut self.notes, &mut self.logged)?;
         self.searched.push((folder, pattern));
         Ok(files)
     }
@@ -236,7 +238,7 @@ impl Listing {
             Found::File(file) => vec![file],
         };
         if options.format.is_none() {
-            refuse_parts_of_tables(&files)?;
+            refuse_parts_of_tables(&files, place, &self.logged)?;
         }
         if !options.ignore_folders {
             files.iter_mut().try_for_each(name_constants)?;
@@ -252,8 +254,12 @@ fn absolute(path: &str) -> Result<String> {
 }
 
 /// A table's folder also holds the files that it has replaced, and rows that it has deleted. Only its log can tell.
-fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
-    let is_partition = |folder: &str| folder.rsplit('/').next().is_some_and(|name| name.contains('='));
+fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>) -> Result<()> {
+    // A bucket may have thousands of partitions, and those under the source have been listed already.
+    let is_known_plain = |folder: &str| {
+        let is_partition = folder.rsplit('/').next().is_some_and(|name| name.contains('='));
+        is_partition && is_remote(folder) && !source.starts_with(folder) && !logged.contains(folder)
+    };
     // A link may lead into a table from outside.
     let local = files.iter().filter(|file| !is_remote(&file.place));
     let real =
@@ -262,7 +268,7 @@ fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
     let places =
         files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
     let folders = places.flat_map(|place| std::iter::successors(parent(place), |folder| parent(folder)));
-    for root in folders.filter(|folder| !is_partition(folder)).unique() {
+    for root in folders.filter(|folder| !is_known_plain(folder)).unique() {
         let iceberg_root = root.strip_suffix("/data").map(|table| (table, iceberg::is_at(table)));
         let (kind, table) = match iceberg_root {
             // Whoever may read a file may not be allowed to list its neighbours.

@@ -1,0 +1,15 @@
+# A Delta table in a folder named like a partition was loaded as plain files
+
+**How it showed.** A load of the folder above `region=eu`, or of a pattern in it, took the files that the table had replaced too.
+
+**Found by.** A tester of the clients.
+
+**Cause.** To save listings, such a folder was never asked whether it is a table.
+
+**Fix.** On this machine every folder is. In a bucket those are that lie on the way to the source, or in which its listing has shown a log.
+
+**Test.** `test_the_files_of_a_delta_table_are_refused_*` in tests/defects/test_lake.py.
+
+**Cost.** Two more looks at each local partition. An Iceberg table's files are still known only in its folder `data`: elsewhere they are taken as they are named.
+
+**Who tried to break it.** Nobody yet.
