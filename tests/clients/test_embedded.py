@@ -106,3 +106,10 @@ def test_the_cluster_stops_when_its_client_is_killed():
         assert client.stdout.readline() == b"1000\n" and is_running()
         client.kill()
     eventually(lambda: not is_running())
+
+
+def test_a_file_hides_no_table_whose_name_its_own_begins_with():
+    write("./orders.parquet", 3)
+    write("./orders-new.parquet", 1)
+    new = "SELECT 1 FROM 'orders-new.parquet' WHERE n = orders.n"
+    assert query(f"SELECT COUNT(*) AS n FROM 'orders.parquet' WHERE NOT EXISTS ({new})").stdout == "n\n2\n"

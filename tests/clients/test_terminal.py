@@ -132,7 +132,8 @@ def test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off(cluster, table)
     request = urllib.request.Request(f"{cluster.urls[0]}/v1/query", body, {"Authorization": f"Bearer {cluster.token}"})
     with cluster.paused("worker"), cluster.paused("coordinator-1"), urllib.request.urlopen(request) as reply:
         *_, last = map(json.loads, itertools.islice(reply, 40))
-    assert last["error"]["code"] == "cut_off" and "look before" in last["error"]["message"]
+    assert last["error"]["code"] == "outcome_unknown" and not last["error"]["transient"]
+    assert "cut off" in last["error"]["message"] and "look before" in last["error"]["message"]
 
 
 def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):

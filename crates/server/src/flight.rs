@@ -373,7 +373,7 @@ fn status<E: Into<Error>>(error: E) -> Status {
         (_, "forbidden") => Code::PermissionDenied,
         (_, "cancelled") => Code::Cancelled,
         // A client may be set to repeat a call that was `Unavailable`.
-        (_, "outcome_unknown") => Code::Unknown,
+        (_, "outcome_unknown" | "catalog_full") => Code::Unknown,
         (_, "timeout") => Code::DeadlineExceeded,
         (_, "unknown_table") => Code::NotFound,
         (_, "overloaded" | "too_large" | "too_many_queries") => Code::ResourceExhausted,

@@ -32,7 +32,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
     let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
     let Ok(statement) = ballpark_plan::as_written(&numbered) else { return Ok(sql.into()) };
-    let mut found = Patterns { tokens: &tokens, found: Vec::new() };
+    let mut found = Patterns { tokens: &tokens, found: Vec::new(), names: Vec::new() };
     let _ = statement.visit(&mut found);
     let only_reads_them = matches!(
         statement,
@@ -45,14 +45,17 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
             format!("a file cannot be changed, or named in a view; {advice}"),
         ));
     }
+    let (patterns, mut names) = (found.found.into_iter().collect::<Result<Vec<_>>>()?, found.names);
+    let files = patterns.iter().map(|it| Files::of(&it.text)).collect::<Result<Vec<_>>>()?;
+    names.extend(files.iter().zip(&patterns).filter(|(_, it)| !it.has_alias).map(|(it, _)| it.stem.clone()));
     let mut tables = Vec::new();
-    for Pattern { text, place, has_alias } in found.found.into_iter().collect::<Result<Vec<_>>>()? {
-        let files = Files::of(&text)?;
+    for (Pattern { place, has_alias, .. }, files) in patterns.into_iter().zip(files) {
         let table = files.load(client).await?;
-        tables.push((
-            place,
-            if has_alias { format!(" {table} ") } else { format!(" {table} AS \"{}\" ", files.stem) },
-        ));
+        // 'orders-new.csv' must not hide another `orders`.
+        let would_hide =
+            !files.is_called_by_stem() && names.iter().filter(|it| **it == files.stem).count() > 1;
+        let alias = if has_alias || would_hide { String::new() } else { format!("AS \"{}\" ", files.stem) };
+        tables.push((place, format!(" {table} {alias}")));
     }
     Ok(spliced(sql, tables))
 }
@@ -78,6 +81,8 @@ struct Pattern {
 struct Patterns<'a> {
     tokens: &'a [(Token, Range<usize>)],
     found: Vec<Result<Pattern>>,
+    /// What the query calls its other tables.
+    names: Vec<String>,
 }
 
 impl ast::Visitor for Patterns<'_> {
@@ -87,6 +92,14 @@ impl ast::Visitor for Patterns<'_> {
         if let TableFactor::Table { name, alias, args, .. } = table {
             self.found.extend(self.pattern(name, args.as_ref(), alias.is_some()));
         }
+        let name = match table {
+            TableFactor::Table { alias: Some(it), .. } | TableFactor::Derived { alias: Some(it), .. } => {
+                Some(&it.name)
+            }
+            TableFactor::Table { name, .. } => name.0.last().and_then(|part| part.as_ident()),
+            _ => None,
+        };
+        self.names.extend(name.map(|it| it.value.to_lowercase()));
         ControlFlow::Continue(())
     }
 }
@@ -142,6 +155,12 @@ impl Files {
             return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }
         Ok(Self { stem: stem(&absolute), pattern: absolute.display().to_string() })
+    }
+
+    /// Whether its stem is all of its name, but for the extensions.
+    fn is_called_by_stem(&self) -> bool {
+        let name = Path::new(&self.pattern).file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        name.split('.').next() == Some(&self.stem)
     }
 
     /// What the tables of every version of these files begin with.

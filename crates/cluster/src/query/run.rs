@@ -112,8 +112,12 @@ impl Run {
                 Query::Writes(write) => {
                     let coordinator = self.coordinator.clone();
                     let advice = "this may have taken effect, so look before you run it on another";
-                    let outcome =
-                        coordinator.unless_cut_off(self.write(&write, timeout, has_client), advice).await?;
+                    let writing = coordinator.unless_cut_off(self.write(&write, timeout, has_client), advice);
+                    // It may have been dropped in its commit, and a client would take a transient error for leave to repeat it.
+                    let outcome = writing.await.map_err(|error| match error.code.as_str() {
+                        "cut_off" => Error::user("outcome_unknown", error.message),
+                        _ => error,
+                    })?;
                     Ok(Some(Ending::Exact(lines("result", [outcome]))))
                 }
             }

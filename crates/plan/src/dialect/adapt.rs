@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::casts::{
-    as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union,
+    as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union, with_nulls,
 };
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
@@ -47,7 +47,7 @@ fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let first = adapt_steps(Arc::unwrap_or_clone(static_term))?.data;
     let turns =
         adapt_steps(reading_turns(&name, first.schema(), Arc::unwrap_or_clone(recursive_term))?)?.data;
-    let turns = adapt_step(cast_turns(first.schema(), turns)?)?.data;
+    let turns = with_nulls(adapt_step(cast_turns(first.schema(), turns)?)?.data)?;
     let whole = RecursiveQuery::try_new(name, first.into(), turns.into(), is_distinct)?;
     Ok(Transformed::yes(LogicalPlan::RecursiveQuery(whole)))
 }

@@ -228,6 +228,17 @@ pub fn cast_turns(first: &DFSchema, turns: LogicalPlan) -> Result<LogicalPlan> {
     Projection::try_new(columns.collect(), turns.into()).map(LogicalPlan::Projection)
 }
 
+/// A part of a turn that is run by itself may have NULLs, for all that DataFusion then knows. It must expect that from the start.
+pub fn with_nulls(turns: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = turns.schema().iter().map(|(table, field)| match Expr::from((table, field)) {
+        column if field.is_nullable() => column,
+        column => {
+            Kernel::Labelled.of(vec![column, lit("or NULL")]).alias_qualified(table.cloned(), field.name())
+        }
+    });
+    Projection::try_new(columns.collect(), turns.into()).map(LogicalPlan::Projection)
+}
+
 fn shared_types(branches: &[Arc<LogicalPlan>]) -> Result<Vec<DataType>> {
     let common = |at: usize| {
         let types: Vec<_> = branches.iter().map(|it| it.schema().field(at).data_type().clone()).collect();

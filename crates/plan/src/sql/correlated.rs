@@ -18,6 +18,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::scopes::was_unnamed;
+
 /// What the names of [`name_keys`] begin with.
 const KEY: &str = "#key ";
 /// The table of a subquery's column, where its keys must be named since they might be taken for what is sought in it.
@@ -35,6 +37,17 @@ pub fn admit(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
         if node.inputs().into_iter().any(is_lateral) {
             return not_impl_err!("LATERAL is not supported; write a join, or a subquery in the select list");
+        }
+        // A key cannot be lifted through an alias.
+        if let LogicalPlan::SubqueryAlias(it) = &node
+            && was_unnamed(&it.alias)
+            && is_correlated(&it.input)
+        {
+            let columns = it.input.schema().iter().zip(it.schema.iter());
+            let renamed =
+                columns.map(|(old, new)| Expr::from(old).alias_qualified(new.0.cloned(), new.1.name()));
+            let renamed = Projection::try_new(renamed.collect(), it.input.clone())?;
+            return Ok(Transformed::yes(LogicalPlan::Projection(renamed)));
         }
         let names = NamePreserver::new(&node);
         node.map_expressions(|expr| {
@@ -179,7 +192,7 @@ fn keys_named(subquery: &LogicalPlan) -> Result<usize> {
 
 fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
     let (mut keys, mut is_grouped, mut is_among) = (Vec::new(), false, false);
-    // The names that a key would meet on its way up, and those of the outer row that have no table.
+    // The names that a key would meet on its way up, and those of the outer row.
     let mut others = Vec::new();
     let mut meets_its_name = false;
     subquery.apply(|step| {
@@ -188,7 +201,7 @@ fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
                 let own = keys_of(&filter.predicate);
                 others.extend(find_out_reference_exprs(&filter.predicate).into_iter().filter_map(
                     |it| match it {
-                        Expr::OuterReferenceColumn(_, Column { relation: None, name, .. }) => Some(name),
+                        Expr::OuterReferenceColumn(_, column) => Some(column.flat_name()),
                         _ => None,
                     },
                 ));

@@ -152,7 +152,7 @@ fn as_item(set: &[Expr]) -> Option<Expr> {
     }
 }
 
-fn at_position<'a>(key: &Expr, selected: &'a [SelectItem]) -> Result<Option<&'a Expr>> {
+pub fn at_position<'a>(key: &Expr, selected: &'a [SelectItem]) -> Result<Option<&'a Expr>> {
     let Expr::Value(value) = key else { return Ok(None) };
     let Value::Number(digits, _) = &value.value else { return Ok(None) };
     let Ok(position) = digits.parse::<usize>() else { return Ok(None) };

@@ -23,6 +23,7 @@ use datafusion::sql::sqlparser::ast;
 use super::Reference;
 use super::once::Ctes;
 use super::rules::{self, KeylessTables};
+use super::scopes::Doubts;
 use super::stars::Stars;
 use super::views::Expansions;
 use crate::dialect::{self, Coalesce, Dialect, Json, Kernel, Spelling};
@@ -91,6 +92,10 @@ impl Library {
     pub fn is_scalar(&self, function: &str) -> bool {
         self.scalars.contains_key(function)
     }
+
+    pub fn is_aggregate(&self, function: &str) -> bool {
+        self.aggregates.contains_key(function)
+    }
 }
 
 /// Later functions take the names of earlier ones.
@@ -124,8 +129,10 @@ impl<'a> Names<'a> {
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
         *self.tables.stars.lock() = Stars::of(&statement);
-        let ctes = Ctes::of(&statement);
-        ctes.label(self.views.write_out(self.planner().sql_statement_to_plan(statement)?)?)
+        let (ctes, doubts) = (Ctes::of(&statement), Doubts::of(&statement));
+        let plan = self.planner().sql_statement_to_plan(statement)?;
+        doubts.settle(&plan)?;
+        ctes.label(self.views.write_out(plan)?)
     }
 
     pub fn planner(&self) -> SqlToRel<'_, Self> {

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
-use super::{clauses, errors, grouping, shorthand, times, unions, unsupported, using};
+use super::{clauses, errors, grouping, recursion, scopes, shorthand, times, unions, unsupported, using};
 use crate::dialect::{CELL, within_limit};
 
 const MOST_DOUBLINGS: usize = 10;
@@ -166,6 +166,8 @@ struct Prepare {
     doublings: usize,
     tables: usize,
     nested_queries: usize,
+    /// For each query that the visit is in, how many levels of queries it has been seen to hold.
+    heights: Vec<usize>,
     selects: usize,
     tuple_fields: usize,
     copied_bytes: usize,
@@ -245,6 +247,7 @@ impl VisitorMut for Prepare {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.nested_queries += 1;
+        self.heights.push(0);
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
         clauses::of_query(query);
         if self.nested_queries > 1 {
@@ -286,20 +289,31 @@ impl VisitorMut for Prepare {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.nested_queries -= 1;
-        unions::mark(query);
-        let mut bodies = vec![(&*query.body, query.order_by.as_ref())];
+        let height = self.heights.pop().unwrap_or(0);
+        if let Some(outer) = self.heights.last_mut() {
+            *outer = (height + 1).max(*outer);
+        }
+        let mut bodies = vec![(&mut *query.body, query.order_by.as_ref())];
         while let Some((body, order)) = bodies.pop() {
             match body {
-                SetExpr::SetOperation { left, right, .. } => bodies.extend([(&**left, None), (right, None)]),
-                SetExpr::Select(select) => self.copied_bytes += limits::copied_bytes(select, order),
+                SetExpr::SetOperation { left, right, .. } => {
+                    bodies.extend([(&mut **left, None), (right, None)])
+                }
+                SetExpr::Select(select) => {
+                    self.copied_bytes += limits::copied_bytes(select, order);
+                    let what = "bytes once its aliases and named windows are written out";
+                    within(self.copied_bytes, limits::MOST_BYTES, what)?;
+                    scopes::name_subqueries(select, height);
+                    scopes::write_out_windows(select);
+                    scopes::group_by_no_constants(select);
+                    flow(scopes::write_out_aliases(select))?;
+                }
                 _ => {}
             }
         }
-        within(
-            self.copied_bytes,
-            limits::MOST_BYTES,
-            "bytes once its aliases and named windows are written out",
-        )
+        flow(recursion::admit(query))?;
+        unions::mark(query);
+        ControlFlow::Continue(())
     }
 }
 

@@ -37,13 +37,20 @@ fn is_in_parentheses(union: &SetExpr) -> bool {
 }
 
 fn limit_to_all(rows: &mut SetExpr) {
+    in_parentheses(rows);
+    if let SetExpr::Query(nested) = rows {
+        let limit = Some(ast::Expr::value(Value::Null.with_empty_span()));
+        nested.limit_clause = Some(LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() });
+    }
+}
+
+pub fn in_parentheses(rows: &mut SetExpr) {
     let none = SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows: Vec::new() });
-    let limit = Some(ast::Expr::value(Value::Null.with_empty_span()));
     *rows = SetExpr::Query(Box::new(Query {
         with: None,
         body: std::mem::replace(rows, none).into(),
         order_by: None,
-        limit_clause: Some(LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() }),
+        limit_clause: None,
         fetch: None,
         locks: Vec::new(),
         for_clause: None,

@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr, Query,
-    Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, WindowSpec,
-    WindowType, visit_expressions,
+    BinaryOperator, CastKind, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
+    JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, TableWithJoins, WindowSpec, WindowType, visit_expressions,
 };
 
 use super::shorthand::{arguments, label, text_of};
@@ -83,6 +83,14 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         ));
     }
     let Expr::Function(call) = expr else { return Ok(()) };
+    // It would count the distinct values of a constant.
+    if let FunctionArguments::List(list) = &call.args
+        && list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+        && arguments(call).is_none()
+    {
+        let message = "DISTINCT takes no *; count the rows of a SELECT DISTINCT instead";
+        return Err(Error::user("unsupported", message));
+    }
     // It would ignore the order.
     if let FunctionArguments::List(list) = &call.args
         && list.clauses.iter().any(|clause| matches!(clause, FunctionArgumentClause::OrderBy(_)))
@@ -180,6 +188,15 @@ fn cast_to_bare(expr: &Expr) -> Option<&Expr> {
 
 pub fn in_select(select: &Select) -> Result<()> {
     use JoinOperator::{CrossJoin, Inner, Join};
+    let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = &select.group_by;
+    let ignored = [
+        (!modifiers.is_empty(), "a clause after the keys of a GROUP BY"),
+        (!select.connect_by.is_empty(), "CONNECT BY"),
+        (select.prewhere.is_some(), "PREWHERE"),
+    ];
+    if let Some((_, clause)) = ignored.iter().find(|(is_there, _)| *is_there) {
+        return Err(Error::user("unsupported", format!("{clause} is not supported")));
+    }
     // It would count the rows that have no partner too.
     let is_of_table =
         |arg: &FunctionArg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
@@ -215,6 +232,12 @@ pub fn in_select(select: &Select) -> Result<()> {
 pub fn in_table(table: &TableFactor) -> Result<()> {
     match table {
         TableFactor::NestedJoin { table_with_joins, .. } => in_joins(table_with_joins),
+        // It would ignore them.
+        TableFactor::Table { with_ordinality, version, partitions, .. }
+            if *with_ordinality || version.is_some() || !partitions.is_empty() =>
+        {
+            Err(Error::user("unsupported", "a table takes no WITH ORDINALITY, version or PARTITION"))
+        }
         // It would read the whole table.
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => Err(
             Error::user("unsupported", "TABLESAMPLE is not supported; ask about all rows, and stop early"),

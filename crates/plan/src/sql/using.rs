@@ -10,6 +10,8 @@ use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 
+use super::definitions::normalize;
+
 /// `*`.
 pub fn open_wildcard(select: &mut Select) {
     if let Some(at) = select
@@ -94,6 +96,35 @@ pub fn name_of(table: &TableFactor) -> Option<&Ident> {
         TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
         _ => None,
     }
+}
+
+/// The name of a column that a join merges. Those of a NATURAL JOIN are not known.
+pub type Merged = Option<String>;
+
+pub fn merged_by(from: &[TableWithJoins]) -> Vec<Merged> {
+    use JoinOperator::{FullOuter, Right, RightOuter};
+    let mut merged = Vec::new();
+    for TableWithJoins { relation, joins } in from {
+        for table in joins.iter().map(|join| &join.relation).chain([relation]) {
+            if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+                merged.extend(merged_by(std::slice::from_ref(table_with_joins)));
+            }
+        }
+        for join in joins {
+            let by = match &join.join_operator {
+                FullOuter(by) | Right(by) | RightOuter(by) => Some(by),
+                _ => keeping_left(join),
+            };
+            match by {
+                Some(JoinConstraint::Using(columns)) => {
+                    merged.extend(columns.iter().map(|name| Some(normalize(name.0.last()?.as_ident()?))))
+                }
+                Some(JoinConstraint::Natural) => merged.push(None),
+                _ => {}
+            }
+        }
+    }
+    merged
 }
 
 fn keeping_left(join: &Join) -> Option<&JoinConstraint> {

@@ -271,7 +271,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "division_by_zero") => "22012",
         (_, "unsupported" | STALE_STATEMENT) => "0A000",
         (_, "too_large") => "54000",
-        (_, "not_rolled_back" | "outcome_unknown") => "40003",
+        (_, "not_rolled_back" | "outcome_unknown" | "catalog_full") => "40003",
         (_, ZERO_BYTE | BAD_ENCODING) => "22021",
         (Kind::User, _) => "22000",
         (Kind::Transient, _) => "53000",

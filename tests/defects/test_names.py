@@ -1,0 +1,116 @@
+"""A name stands for what DuckDB takes it for, and no clause is dropped. Otherwise the query is refused."""
+
+import pytest
+from test_sql import FLAGS, rows_or_refusal
+from test_types import check_both_paths
+
+
+@pytest.fixture
+def staff(up):
+    cluster = up(FLAGS)
+    cluster.load("emp", "SELECT i AS id, i // 2 AS boss, i % 3 AS dept, i * 100 + (i % 3) * 2000 AS pay FROM range(1, 25) r(i)")
+    cluster.load("paid", "SELECT i AS id FROM range(1, 3) r(i)")
+    cluster.load("active", "SELECT i AS id FROM range(1, 9) r(i)")
+    return cluster
+
+
+def assert_refused(cluster, *queries):
+    for sql in queries:
+        assert rows_or_refusal(cluster, sql) is None, sql
+
+
+def test_a_subquery_with_no_name_hides_its_tables(staff):
+    check_both_paths(
+        staff,
+        "SELECT id FROM emp WHERE pay > (SELECT AVG(pay) FROM (SELECT * FROM emp WHERE id > 2) WHERE dept = emp.dept)",
+        "SELECT id FROM emp WHERE NOT EXISTS (SELECT 1 FROM (SELECT * FROM emp WHERE pay > 0) WHERE boss = emp.id)",
+        "SELECT id FROM emp e WHERE 2 < (SELECT COUNT(*) FROM (SELECT pay FROM emp WHERE dept = e.dept AND id < 9))",
+        "SELECT id FROM emp WHERE EXISTS (SELECT 1 FROM (SELECT * FROM emp WHERE emp.dept = 1) WHERE boss = emp.dept)",
+    )
+
+
+def test_a_column_of_a_subquery_with_no_name_is_not_taken_for_an_alias(staff):
+    rows = "(SELECT * FROM emp UNION ALL SELECT id + 30, boss, dept, pay + 1 FROM emp)"
+    check_both_paths(
+        staff,
+        f"SELECT dept, -pay AS pay FROM {rows} QUALIFY ROW_NUMBER() OVER (PARTITION BY dept ORDER BY pay DESC) = 1",
+        f"SELECT pay // 1000 AS pay, SUM(id) FROM {rows} GROUP BY 1 HAVING SUM(pay) > 15000",
+        f"SELECT pay AS gross, pay % 1000 AS pay FROM {rows} ORDER BY pay DESC, 1 LIMIT 1",
+        f"SELECT id AS who, 1000 - id AS id FROM {rows} ORDER BY 2 DESC LIMIT 1",
+    )
+
+
+def test_a_name_in_a_having_is_a_key_or_else_an_alias(staff):
+    for rows in ["emp", "(SELECT dept + 0 AS dept, pay + 1 AS pay FROM emp)"]:
+        for rest in [
+            "dept, SUM(pay) AS pay FROM {} GROUP BY dept HAVING pay > 20000 AND MIN(pay) < 4000",
+            "dept + 1 AS dept, SUM(pay) FROM {} GROUP BY dept HAVING dept > 1",
+            "dept + 1 AS dept, SUM(pay) FROM {} GROUP BY 1 HAVING dept > 1",
+            "dept AS a, SUM(pay) AS dept FROM {} GROUP BY 1 HAVING dept > 1",
+            "dept AS a, SUM(pay) AS dept FROM {} GROUP BY a HAVING dept > 1",
+        ]:
+            check_both_paths(staff, "SELECT " + rest.format(rows))
+
+
+def test_a_name_that_is_in_doubt_is_not_taken_for_another(staff):
+    staff.load("refunds", 'SELECT 2 AS "ID"')
+    assert_refused(
+        staff,
+        "SELECT id % 2 AS id, COUNT(*) FROM emp JOIN active USING (id) GROUP BY 1 HAVING SUM(id) > 16",
+        "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active NATURAL JOIN paid WHERE id = emp.boss)",
+        "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active, paid WHERE id = 7)",
+        "SELECT COUNT(*) FROM emp e WHERE EXISTS (SELECT 1 FROM refunds WHERE ID = e.id)",
+        "SELECT COUNT(*) FROM emp NATURAL JOIN refunds",
+    )
+    check_both_paths(
+        staff,
+        "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active NATURAL JOIN paid WHERE paid.id = emp.id)",
+        "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active JOIN paid USING (id) WHERE id = emp.id)",
+        'SELECT COUNT(id) FROM emp e WHERE EXISTS (SELECT 1 FROM refunds WHERE "ID" = e.id)',
+        "SELECT dept, SUM(pay) AS total FROM emp JOIN active USING (id) GROUP BY 1 HAVING total > 2000",
+    )
+
+
+def test_a_subquery_has_its_own_named_windows(staff):
+    for inner in "wv":
+        sums = f"SELECT SUM(id) OVER {inner} AS x FROM emp WINDOW {inner} AS (PARTITION BY dept)"
+        staff.check(f"SELECT (SELECT MAX(x) FROM ({sums}) z), SUM(id) OVER w FROM emp WINDOW w AS (ORDER BY id)")
+
+
+def test_a_constant_is_no_key_of_group_by_all(staff):
+    check_both_paths(staff, "SELECT 'total', COUNT(*) FROM emp WHERE id < 0 GROUP BY ALL", "SELECT 1 FROM emp GROUP BY ALL")
+    assert_refused(staff, "SELECT (SELECT MAX(id) FROM paid), COUNT(*) FROM emp WHERE id < 0 GROUP BY ALL")
+
+
+def test_no_clause_of_a_select_is_dropped(staff):
+    assert_refused(
+        staff,
+        "SELECT COUNT(DISTINCT emp.*) FROM emp",
+        "SELECT COUNT(DISTINCT *) FROM emp",
+        "SELECT dept, COUNT(*) FROM emp GROUP BY dept GROUPING SETS ((dept), ())",
+        "SELECT COUNT(*) FROM emp START WITH id = 20 CONNECT BY PRIOR id + 1 = id",
+        "SELECT * FROM emp WITH ORDINALITY",
+    )
+
+
+def test_no_clause_of_a_cte_is_dropped_under_with_recursive(staff):
+    counting = "SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM r WHERE n < 5"
+    for body in [
+        "WITH emp AS (SELECT * FROM emp WHERE id < 4) SELECT id FROM emp UNION ALL SELECT 7",
+        f"({counting})",
+        "SELECT 1::BIGINT UNION ALL SELECT n + c FROM r JOIN (SELECT boss, COUNT(*) AS c FROM emp GROUP BY 1) ON boss = n",
+    ]:
+        staff.check(f"WITH RECURSIVE r(n) AS ({body}) SELECT n FROM r")
+    top = "SELECT id FROM emp UNION ALL SELECT boss FROM emp ORDER BY 1 DESC LIMIT 3"
+    assert staff.sql(f"WITH RECURSIVE top AS ({top}) SELECT COUNT(*) FROM top") == [[3]]
+    staff.check(
+        "WITH RECURSIVE r(n, m) AS (SELECT 1::BIGINT, 0::BIGINT UNION ALL SELECT n + 1, c FROM r "
+        "JOIN (SELECT boss, COUNT(*) AS c FROM emp GROUP BY 1) x ON boss = n) SELECT SUM(m) FROM r"
+    )
+    for body in [
+        f"{counting} LIMIT 2",
+        f"WITH emp AS (SELECT 1) {counting}",
+        counting.replace("ALL", "ALL BY NAME"),
+        "SELECT 1::BIGINT UNION ALL SELECT id FROM emp WHERE boss IN (SELECT n FROM r)",
+    ]:
+        assert_refused(staff, f"WITH RECURSIVE r(n) AS ({body}) SELECT n FROM r")
