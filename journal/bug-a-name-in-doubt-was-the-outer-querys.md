@@ -1,13 +1,13 @@
 # A name that was in doubt was taken for another
 
 **How it showed.** In `EXISTS (SELECT 1 FROM a NATURAL JOIN b WHERE id = emp.boss)`, `id` was the outer row's. So it was where a file's header had `ID`, and a NATURAL JOIN with that file listed all pairs.
-`SELECT id % 2 AS id .. USING (id) .. HAVING SUM(id)` summed the alias. A subquery's `OVER w` had the outer query's window. And the embedded cluster called `'orders-new.csv'` `orders`, hiding another.
+A subquery's `OVER w` had the outer query's window. And the embedded cluster called `'orders-new.csv'` `orders`, hiding another.
 
 **Found by.** Testers of the exact answers and of the clients.
 
-**Cause.** DataFusion takes an ambiguous name for an unknown one, and looks for that in the outer query or among the aliases. It writes out named windows from the outside in. A file's name was cut at its first sign.
+**Cause.** DataFusion takes an ambiguous name for an unknown one, and looks for that in the outer query. It writes out named windows from the outside in. A file's name was cut at its first sign.
 
-**Fix.** The first three are refused, and say what to write. Windows are written out from the inside. A file gets no name by being cut, if another table of the statement has that.
+**Fix.** The first two are refused, and say what to write. Windows are written out from the inside. A file gets no name by being cut, if another table of the statement has that.
 
 **Test.** `test_a_name_that_is_in_doubt_*` and `test_a_subquery_has_its_own_named_windows` in `tests/defects/test_names.py`, and `test_a_file_hides_no_table_*` in `tests/clients/test_embedded.py`.
 

@@ -56,7 +56,9 @@ def test_a_name_that_is_in_doubt_is_not_taken_for_another(staff):
     staff.load("refunds", 'SELECT 2 AS "ID"')
     assert_refused(
         staff,
-        "SELECT id % 2 AS id, COUNT(*) FROM emp JOIN active USING (id) GROUP BY 1 HAVING SUM(id) > 16",
+        "SELECT id % 2 AS id, COUNT(*) FROM emp NATURAL JOIN active GROUP BY 1 HAVING SUM(id) > 16",
+        "SELECT id AS who, MIN(dept) AS id FROM emp NATURAL JOIN active GROUP BY id HAVING id < 3",
+        "SELECT p.id, COUNT(*) FROM emp NATURAL LEFT JOIN paid p GROUP BY p.id HAVING COUNT(id) > 1",
         "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active NATURAL JOIN paid WHERE id = emp.boss)",
         "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active, paid WHERE id = 7)",
         "SELECT COUNT(*) FROM emp e WHERE EXISTS (SELECT 1 FROM refunds WHERE ID = e.id)",
@@ -68,6 +70,29 @@ def test_a_name_that_is_in_doubt_is_not_taken_for_another(staff):
         "SELECT COUNT(*) FROM emp WHERE EXISTS (SELECT 1 FROM active JOIN paid USING (id) WHERE id = emp.id)",
         'SELECT COUNT(id) FROM emp e WHERE EXISTS (SELECT 1 FROM refunds WHERE "ID" = e.id)',
         "SELECT dept, SUM(pay) AS total FROM emp JOIN active USING (id) GROUP BY 1 HAVING total > 2000",
+    )
+
+
+def test_a_merged_column_is_the_left_sides_in_every_clause(staff):
+    joined = "FROM emp e LEFT JOIN paid p USING (id)"
+    check_both_paths(
+        staff,
+        f"SELECT id % 2 AS id, COUNT(*) {joined} GROUP BY 1 HAVING SUM(id) > 150",
+        f"SELECT p.id, COUNT(*) {joined} GROUP BY p.id HAVING COUNT(id) > 1",
+        f"SELECT p.id, pay {joined} QUALIFY ROW_NUMBER() OVER (ORDER BY id DESC) = 1",
+        f"SELECT p.id, pay {joined} ORDER BY -id LIMIT 1",
+        f"SELECT e.id, p.id {joined} EXCEPT SELECT id AS a, id AS b FROM emp",
+        f"SELECT e.id, p.id {joined} INTERSECT SELECT id AS a, id AS b FROM emp",
+    )
+
+
+def test_a_using_in_a_subquery_takes_no_column_from_an_outer_star(staff):
+    inner = "SELECT a.id FROM emp a JOIN active b USING (id)"
+    check_both_paths(
+        staff,
+        f"SELECT * FROM ({inner}) a JOIN paid b ON a.id > b.id",
+        f"WITH c AS ({inner}) SELECT DISTINCT * FROM c a, paid b",
+        f"SELECT * FROM active a LEFT JOIN paid b ON a.id > b.id WHERE a.id IN ({inner})",
     )
 
 

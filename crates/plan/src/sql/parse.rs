@@ -169,6 +169,8 @@ struct Prepare {
     /// For each query that the visit is in, how many levels of queries it has been seen to hold.
     heights: Vec<usize>,
     selects: usize,
+    /// The names of the tables that USING or NATURAL has joined so far.
+    merging: HashSet<String>,
     tuple_fields: usize,
     copied_bytes: usize,
 }
@@ -280,9 +282,8 @@ impl VisitorMut for Prepare {
         flow(unsupported::in_table(table))
     }
 
-    /// Only now is its WHERE known to be shallow enough to walk.
+    /// Only now is it known to be shallow enough to walk.
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
-        using::qualify_merged(select);
         flow(grouping::spell_out(select))?;
         flow(unsupported::in_select(select))
     }
@@ -293,20 +294,23 @@ impl VisitorMut for Prepare {
         if let Some(outer) = self.heights.last_mut() {
             *outer = (height + 1).max(*outer);
         }
-        let mut bodies = vec![(&mut *query.body, query.order_by.as_ref())];
-        while let Some((body, order)) = bodies.pop() {
+        let mut bodies = vec![(&mut *query.body, query.order_by.as_mut())];
+        while let Some((body, mut order)) = bodies.pop() {
             match body {
                 SetExpr::SetOperation { left, right, .. } => {
                     bodies.extend([(&mut **left, None), (right, None)])
                 }
                 SetExpr::Select(select) => {
-                    self.copied_bytes += limits::copied_bytes(select, order);
+                    self.copied_bytes += limits::copied_bytes(select, order.as_deref());
                     let what = "bytes once its aliases and named windows are written out";
                     within(self.copied_bytes, limits::MOST_BYTES, what)?;
                     scopes::name_subqueries(select, height);
                     scopes::write_out_windows(select);
                     scopes::group_by_no_constants(select);
-                    flow(scopes::write_out_aliases(select))?;
+                    scopes::write_out_aliases(select);
+                    using::qualify_merged(select, order.as_deref_mut());
+                    flow(using::require_plain_merged(select, order.as_deref()))?;
+                    flow(using::keep_all_columns(select, &mut self.merging))?;
                 }
                 _ => {}
             }

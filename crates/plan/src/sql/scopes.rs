@@ -7,7 +7,6 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{TableReference, plan_err};
 use datafusion::error::Result as Planned;
@@ -15,8 +14,7 @@ use datafusion::logical_expr::utils::find_out_reference_exprs;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, Ident, NamedWindowExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor,
-    TableWithJoins, Visit, VisitMut, Visitor, VisitorMut, WindowType, visit_expressions,
-    visit_expressions_mut,
+    TableWithJoins, Visit, VisitMut, Visitor, VisitorMut, WindowType, visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -25,7 +23,7 @@ use super::definitions::normalize;
 use super::grouping::at_position;
 use super::library::LIBRARY;
 use super::times::unnested;
-use super::using::{Merged, merged_by};
+use super::using::merged_by;
 
 /// What the names of [`name_subqueries`] begin with.
 const UNNAMED: &str = "unnamed_subquery_";
@@ -71,35 +69,15 @@ pub fn write_out_windows(select: &mut Select) {
 }
 
 /// As in DuckDB, a name in a HAVING is an alias before it is a column, unless it is a key or is aggregated.
-pub fn write_out_aliases(select: &mut Select) -> Result<()> {
-    if select.having.is_none() && select.qualify.is_none() {
-        return Ok(());
-    }
+pub fn write_out_aliases(select: &mut Select) {
+    let Some(having) = &mut select.having else { return };
+    let Some(keys) = keys_of(&select.group_by, &select.projection) else { return };
     let aliased = select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } => Some((normalize(alias), expr)),
         _ => None,
     });
-    let mut aliases = aliased.filter(|(name, expr)| !is_column(expr, name)).collect_vec();
-
-    // A merged column is of no table, so DataFusion takes the alias for it even in an aggregate.
-    let merged = merged_by(&select.from);
-    for (name, expr) in &aliases {
-        let may_be_merged = |by: &Merged| by.as_ref().map_or(mentions(*expr, name), |it| it == name);
-        if merged.iter().any(may_be_merged)
-            && (mentions(&select.having, name) || mentions(&select.qualify, name))
-        {
-            let message = format!("{name} is both an alias and a column that is joined by; rename the alias");
-            return Err(Error::user("unsupported", message));
-        }
-    }
-    if let Some(keys) = keys_of(&select.group_by, &select.projection).filter(|_| merged.is_empty()) {
-        aliases.retain(|(name, _)| !keys.iter().any(|key| is_column(key, name)));
-        _ = VisitMut::visit(
-            &mut select.having,
-            &mut Aliases { aliases, keys, closed: Vec::new(), subqueries: 0 },
-        );
-    }
-    Ok(())
+    let aliases = aliased.filter(|(name, _)| !keys.iter().any(|key| is_column(key, name))).collect();
+    _ = VisitMut::visit(having, &mut Aliases { aliases, keys, closed: Vec::new(), subqueries: 0 });
 }
 
 /// With what each place or alias among them may stand for.
@@ -170,14 +148,6 @@ fn is_column(expr: &Expr, name: &str) -> bool {
         Expr::CompoundIdentifier(parts) => parts.last().is_some_and(|it| normalize(it) == name),
         _ => false,
     }
-}
-
-fn mentions(part: &impl Visit, name: &str) -> bool {
-    let find = |it: &Expr| match it {
-        Expr::Identifier(it) if normalize(it) == name => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    visit_expressions(part, find).is_break()
 }
 
 /// Whether any part of it is so, outside its subqueries.

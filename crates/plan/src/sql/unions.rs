@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::{Distinct, Expr, Limit, LogicalPlan, Union};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, Query, SetExpr, SetOperator, Value, Values};
 
@@ -75,6 +75,12 @@ pub fn gather(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
                     *rows = LogicalPlan::clone(rows).map_children(gather)?.data.into();
                     return Ok(Transformed::new(step, true, TreeNodeRecursion::Jump));
                 }
+            }
+            // EXCEPT and INTERSECT find their columns by name, and take two that a USING has merged for the first.
+            LogicalPlan::Join(it) if it.null_equality == NullEquality::NullEqualsNull => {
+                let [left, right] =
+                    [&it.left, &it.right].map(|rows| rows.schema().columns().into_iter().map(Expr::Column));
+                it.on = left.zip(right).collect();
             }
             LogicalPlan::RecursiveQuery(it) => {
                 if let LogicalPlan::Projection(casts) = &*it.recursive_term

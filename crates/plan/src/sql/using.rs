@@ -1,10 +1,12 @@
 //! The column that an inner or left join merges by USING is the left side's. DataFusion must be told so.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    self, Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByKind, Query, Select,
+    SelectItem, SelectItemQualifiedWildcardKind, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -26,12 +28,6 @@ pub fn open_wildcard(select: &mut Select) {
 
 /// `*` over tables that are joined with USING, table by table, so that such a column is the left side's.
 fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
-    let all_but = |table: &TableFactor, merged: &[ObjectName]| {
-        let name = name_of(table)?;
-        let but =
-            if merged.is_empty() { String::new() } else { format!("EXCLUDE ({})", merged.iter().join(", ")) };
-        Parser::new(&DuckDbDialect {}).try_with_sql(&format!("{name}.* {but}")).ok()?.parse_select_item().ok()
-    };
     let [TableWithJoins { relation, joins }] = from else { return None };
     let (mut items, mut is_needed) = (vec![all_but(relation, &[])?], false);
     for join in joins {
@@ -46,17 +42,142 @@ fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
     is_needed.then_some(items)
 }
 
-/// In a WHERE, DataFusion finds the bare name of a USING column ambiguous. It is the first table's, if that is joined by it.
-pub fn qualify_merged(select: &mut Select) {
-    let [TableWithJoins { relation, joins }] = &select.from[..] else { return };
-    let constraints: Option<Vec<_>> = joins.iter().map(keeping_left).collect();
-    let (Some(table), Some([JoinConstraint::Using(merged), ..])) =
-        (name_of(relation), constraints.as_deref())
-    else {
+fn all_but(table: &TableFactor, merged: &[ObjectName]) -> Option<SelectItem> {
+    let name = name_of(table)?;
+    let but =
+        if merged.is_empty() { String::new() } else { format!("EXCLUDE ({})", merged.iter().join(", ")) };
+    Parser::new(&DuckDbDialect {}).try_with_sql(&format!("{name}.* {but}")).ok()?.parse_select_item().ok()
+}
+
+/// DataFusion finds the bare name of a USING column ambiguous, and may then take a selected column or an alias for it. It is the
+/// first table's, if that is joined by it.
+pub fn qualify_merged(select: &mut Select, order: Option<&mut OrderBy>) {
+    let [TableWithJoins { relation, joins }] = &mut select.from[..] else { return };
+    if !joins.iter().all(|join| keeping_left(join).is_some()) {
         return;
-    };
+    }
+    let (Some(table), Some((first, later))) = (name_of(relation), joins.split_first_mut()) else { return };
+    let Some(JoinConstraint::Using(merged)) = keeping_left(first) else { return };
     let merged = merged.iter().filter_map(|name| name.0.last()?.as_ident()).collect();
-    let _ = select.selection.visit(&mut Qualify { table, merged, subqueries: 0 });
+    let qualify = &mut Qualify { table, merged, subqueries: 0 };
+    later.iter_mut().for_each(|join| _ = join.visit(qualify));
+    _ = select.projection.visit(qualify);
+    _ = select.group_by.visit(qualify);
+    for condition in [&mut select.selection, &mut select.having, &mut select.qualify] {
+        _ = condition.visit(qualify);
+    }
+    if let Some(OrderByKind::Expressions(keys)) = order.map(|by| &mut by.kind) {
+        // A name by itself is that of a selected column.
+        let computed = keys.iter_mut().filter(|by| !matches!(by.expr, Expr::Identifier(_)));
+        computed.for_each(|by| _ = by.visit(qualify));
+    }
+}
+
+/// Refuses the bare names of other merged columns, where DataFusion would take an alias for one, or the selected column of a
+/// table that may have no row.
+pub fn require_plain_merged(select: &Select, order: Option<&OrderBy>) -> Result<()> {
+    let merged = merged_by(&select.from);
+    if merged.is_empty() {
+        return Ok(());
+    }
+    let is_merged = |name: &String| merged.iter().any(|it| it.as_ref() == Some(name));
+    let is_natural = merged.contains(&None);
+    // The aliases that a HAVING means have been written out.
+    let having = bare_names(&select.having);
+    let conditions = [having.clone(), bare_names(&select.qualify)].concat();
+    let mut named = [conditions.clone(), bare_names(&select.group_by)].concat();
+    if let Some(OrderByKind::Expressions(keys)) = order.map(|by| &by.kind) {
+        named.extend(keys.iter().filter(|by| !matches!(by.expr, Expr::Identifier(_))).flat_map(bare_names));
+    }
+    named.retain(|name| is_natural || is_merged(name));
+    let is_left = |by: &JoinOperator| matches!(by, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
+    let optional = tables_of(&select.from).into_iter().filter(|(_, by)| by.is_some_and(is_left));
+    let optional = optional.filter_map(|(table, _)| name_of(table).map(normalize)).collect_vec();
+    let in_doubt = select.projection.iter().find_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => Some(normalize(alias)).filter(|name| {
+            let is_itself = matches!(expr, Expr::Identifier(it) if normalize(it) == *name);
+            conditions.contains(name)
+                && !is_itself
+                && (is_merged(name)
+                    || is_natural && (having.contains(name) || bare_names(expr).contains(name)))
+        }),
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) if let [.., table, name] = &parts[..] => {
+            Some(normalize(name)).filter(|name| optional.contains(&normalize(table)) && named.contains(name))
+        }
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
+            if options.opt_exclude.is_none()
+                && optional.contains(&normalize(table.0.last()?.as_ident()?)) =>
+        {
+            named.first().cloned()
+        }
+        _ => None,
+    });
+    let Some(name) = in_doubt else { return Ok(()) };
+    let message =
+        format!("{name} may be a column that is joined by, or one that is selected; name its table");
+    Err(Error::user("unsupported", message))
+}
+
+fn bare_names(part: &impl ast::Visit) -> Vec<String> {
+    let mut names = Vec::new();
+    _ = ast::visit_expressions(part, |expr| {
+        if let Expr::Identifier(name) = expr {
+            names.push(normalize(name));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names
+}
+
+/// DataFusion's `*` leaves out what any join below has merged, even in a subquery, if that has tables of the same names.
+/// `merging` has those of all such joins so far, and gets this SELECT's.
+pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>) -> Result<()> {
+    use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    let tables = tables_of(&select.from);
+    let names = || tables.iter().filter_map(|(table, _)| name_of(table).map(normalize));
+    if !merged_by(&select.from).is_empty() {
+        merging.extend(names());
+        return Ok(());
+    }
+    if names().filter(|name| merging.contains(name)).count() < 2 {
+        return Ok(());
+    }
+    let all_of = |(table, by): &(&TableFactor, Option<&JoinOperator>)| match by {
+        None
+        | Some(
+            Join(_) | Inner(_) | Left(_) | LeftOuter(_) | Right(_) | RightOuter(_) | FullOuter(_)
+            | CrossJoin(_),
+        ) => all_but(table, &[]),
+        _ => None,
+    };
+    let opened = |item: SelectItem| match item {
+        SelectItem::Wildcard(_) if item.to_string() == "*" => tables.iter().map(all_of).collect(),
+        SelectItem::Wildcard(_) => None,
+        other => Some(vec![other]),
+    };
+    let items: Option<Vec<Vec<_>>> = select.projection.drain(..).map(opened).collect();
+    let message =
+        "the tables of this * have the names of others that are joined with USING; name the columns";
+    select.projection = items.ok_or_else(|| Error::user("unsupported", message))?.concat();
+    Ok(())
+}
+
+/// In their order, each with the join whose right side it is in.
+fn tables_of(from: &[TableWithJoins]) -> Vec<(&TableFactor, Option<&JoinOperator>)> {
+    let mut tables = Vec::new();
+    for TableWithJoins { relation, joins } in from {
+        let joined = joins.iter().map(|join| (&join.relation, Some(&join.join_operator)));
+        for (table, by) in [(relation, None)].into_iter().chain(joined) {
+            match table {
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    let inner = tables_of(std::slice::from_ref(table_with_joins));
+                    tables.extend(inner.into_iter().map(|(table, own)| (table, own.or(by))));
+                }
+                _ => tables.push((table, by)),
+            }
+        }
+    }
+    tables
 }
 
 struct Qualify<'a> {

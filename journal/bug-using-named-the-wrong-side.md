@@ -1,0 +1,17 @@
+# A column of a USING was the wrong side's, and an outer star lost one
+
+**How it showed.** After `o LEFT JOIN p USING (id)`, `HAVING COUNT(id)` counted `p.id` if that was selected, and `SUM(id)` summed an alias. An EXCEPT of `o.id, p.id` compared the first twice.
+A USING in a subquery took a column from an outer `*` over tables of the same names.
+
+**Found by.** A tester of the exact answers.
+
+**Cause.** DataFusion keeps both sides' columns, and looks for a name that is therefore ambiguous among those that are selected. It gathers the USINGs of the whole plan below, subqueries included.
+
+**Fix.** The name gets its table in every clause, where that is known to be the first. Where it is not known, and could be mistaken, the query is refused. Such a `*` is written out table by table.
+EXCEPT and INTERSECT compare by position.
+
+**Test.** `test_a_merged_column_is_the_left_sides_*`, `test_a_using_in_a_subquery_*` and `test_a_name_that_is_in_doubt_*` in `tests/defects/test_names.py`.
+
+**Cost.** Beside a NATURAL JOIN any name may be merged, so some that are not are refused too.
+
+**Who tried to break it.** Nobody yet.
