@@ -305,6 +305,8 @@ def test_a_correlated_value_may_stand_anywhere(up):
 def test_a_range_that_ends_before_its_row_has_all_the_rows_with_no_key(up):
     """They are more than one batch."""
     cluster = with_sales(up)
+    # On two threads, DuckDB now and then gives rows with one key different counts.
+    cluster.duckdb.execute("SET threads = 1")
     for frame in ["NULLS FIRST RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING", "RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING"]:
         counts = f"SELECT region, COUNT(*) OVER (ORDER BY NULLIF(region, 3) {frame}) AS n FROM sales"
         cluster.check(f"SELECT DISTINCT region, n FROM ({counts})")
