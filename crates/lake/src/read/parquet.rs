@@ -259,7 +259,37 @@ fn read_footer(chunks: &Chunks) -> Result<ArrowReaderMetadata> {
     let footer = before(chunks.len() - FOOTER_SIZE as u64, tail.metadata_length()).map_err(unreadable)?;
     footer::check(&footer)?;
     let metadata = ParquetMetaDataReader::decode_metadata(&footer).map_err(unreadable)?;
+    require_one_file(chunks, metadata.row_groups(), chunks.len() - (FOOTER_SIZE + footer.len()) as u64)?;
     ArrowReaderMetadata::try_new(metadata.into(), Default::default()).map_err(unreadable)
+}
+
+/// Of files that lie end to end only the last one's footer is read, and its offsets count from its own start. So that start is
+/// as far in as the footer is from what it describes, or a little less.
+fn require_one_file(chunks: &Chunks, groups: &[RowGroupMetaData], footer_start: u64) -> Result<()> {
+    const SEAM: &[u8] = b"PAR1PAR1";
+    const MOST_UNDESCRIBED_BYTES: u64 = 1 << 20;
+    let end = |start: Option<i64>, length: Option<i64>| start?.checked_add(length?)?.try_into().ok();
+    let ends = groups.iter().flat_map(RowGroupMetaData::columns).flat_map(|it| {
+        let first_page = it.dictionary_page_offset().filter(|&at| at > 0).unwrap_or(it.data_page_offset());
+        [
+            end(Some(first_page), Some(it.compressed_size())),
+            end(it.column_index_offset(), it.column_index_length().map(i64::from)),
+            end(it.offset_index_offset(), it.offset_index_length().map(i64::from)),
+            end(it.bloom_filter_offset(), it.bloom_filter_length().map(i64::from)),
+        ]
+    });
+    let gap = footer_start.saturating_sub(ends.flatten().max().unwrap_or(4));
+    let start = gap.saturating_sub(MOST_UNDESCRIBED_BYTES);
+    if gap == 0
+        || !chunks
+            .get_bytes(start, (gap + 4 - start) as usize)
+            .map_err(unreadable)?
+            .windows(SEAM.len())
+            .contains(&SEAM)
+    {
+        return Ok(());
+    }
+    Err(bad_file("it is several Parquet files end to end; load them as they are, not joined"))
 }
 
 /// Spark's INT96 timestamps are read in nanoseconds by default, where the usual "end of time", 9999, wraps round. And by
