@@ -186,6 +186,10 @@ impl Conversation {
             };
             let Some(message) = message else { return Ok(()) };
             if ends_exchange {
+                // psycopg sends one after its last Sync, and is idle all the same.
+                if matches!(message, In::Flush(_)) {
+                    continue;
+                }
                 self.cancel = Cancel::watch(&self.cancels).await;
             }
             ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
