@@ -3,12 +3,15 @@
 import datetime
 import socket
 import struct
+import time
 from urllib.parse import urlparse
 
 import ballpark
 import duckdb
 import pandas as pd
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import Refused, eventually
 from test_liveness import ENDLESS
@@ -117,3 +120,34 @@ def test_rare_spellings_mean_what_they_do_in_duckdb(up):
         cluster.check(f"SELECT id, {value} FROM t")
     with pytest.raises(Refused, match="hexadecimal"):
         cluster.sql("SELECT 0x10")
+
+
+@pytest.mark.parametrize("options", [{}, {"write_page_index": True}, {"use_dictionary": False, "compression": "none"}])
+def test_parquet_files_that_lie_end_to_end_are_not_taken_for_the_first(up, tmp_path, options):
+    cluster, files = up(ONE), [tmp_path / f"{n}.parquet" for n in range(3)]
+    for n, file in enumerate(files):
+        pq.write_table(pa.table({"id": [n + 1] * 100, "text": ["PAR1PAR1"] * 100}), file, **options)
+    (tmp_path / "all").write_bytes(b"".join(file.read_bytes() for file in files))
+    assert "end to end" in cluster.run("load", "t", tmp_path / "all", check=False).stderr
+    cluster.run("load", "t", *files)
+    assert cluster.sql("SELECT SUM(id) FROM t") == [[600]]
+
+
+def test_what_is_not_known_is_not_taken_for_something_like_it(up):
+    cluster, moment = up(ONE), "TIMESTAMP '2026-01-01 02:09:37'"
+    assert cluster.sql(f"SELECT to_char({moment}, 'HH12:MI:SS am AM')") == [["02:09:37 am AM"]]
+    for value in [f"to_char({moment}, 'SSSS')", f"to_char({moment}, 'IDDD')", "BIT_XOR(DISTINCT 1)"]:
+        with pytest.raises(Refused, match="unsupported"):
+            cluster.sql(f"SELECT {value}")
+    with postgres(cluster, cluster.token) as db, pytest.raises(psycopg.errors.FeatureNotSupported):
+        with db.cursor().copy("COPY (SELECT 1) TO STDOUT (FORMAT csv, HEADER 0)") as rows:
+            list(rows)
+
+
+def test_a_cancel_after_a_batch_has_ended_is_forgotten(up):
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        db.cursor().executemany("SELECT %s", [[1], [2]])
+        time.sleep(0.5)
+        db.cancel()
+        assert db.execute("SELECT 1").fetchall() == [(1,)]

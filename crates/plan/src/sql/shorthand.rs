@@ -46,6 +46,8 @@ const PATTERNS: [(&str, &str); 18] = [
     ("SS", "%S"),
     ("AM", "%p"),
 ];
+/// These are not two of those.
+const LONGER_PATTERNS: [&str; 2] = ["SSSS", "IDDD"];
 
 /// Those of PostgreSQL's patterns by which a cast reads too, and the shapes of their texts. Superset writes its times so.
 const ISO_PATTERNS: [(&str, &str); 3] = [
@@ -153,12 +155,14 @@ fn in_chrono(pattern: &str) -> Result<String> {
 fn translated(mut pattern: &str) -> Result<String> {
     let mut ours = String::new();
     while let Some(next) = pattern.chars().next() {
-        let is_next = |(theirs, _): &(&str, &str)| match theirs.chars().all(|it| !it.is_lowercase()) {
+        let is_next = |theirs: &str| match theirs.chars().all(|it| !it.is_lowercase()) {
             true => pattern.get(..theirs.len()).is_some_and(|it| it.eq_ignore_ascii_case(theirs)),
             false => pattern.starts_with(theirs),
         };
-        if let Some((theirs, same)) = PATTERNS.into_iter().find(is_next) {
-            ours += same;
+        if let Some((theirs, same)) = PATTERNS.into_iter().find(|(theirs, _)| is_next(theirs))
+            && !LONGER_PATTERNS.into_iter().any(is_next)
+        {
+            ours += if pattern.starts_with("am") { "%P" } else { same };
             pattern = &pattern[theirs.len()..];
         } else if let Some((quoted, rest)) = pattern.strip_prefix('"').and_then(|it| it.split_once('"')) {
             ours += quoted;

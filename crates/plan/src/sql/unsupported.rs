@@ -91,6 +91,15 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         let message = "DISTINCT takes no *; count the rows of a SELECT DISTINCT instead";
         return Err(Error::user("unsupported", message));
     }
+    // It would keep the state of one kind of aggregate in the columns of another.
+    if call.name.to_string().eq_ignore_ascii_case("bit_xor")
+        && matches!(&call.args, FunctionArguments::List(list) if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
+    {
+        return Err(Error::user(
+            "unsupported",
+            "BIT_XOR takes no DISTINCT; select the distinct values in a subquery",
+        ));
+    }
     // It would ignore the order.
     if let FunctionArguments::List(list) = &call.args
         && list.clauses.iter().any(|clause| matches!(clause, FunctionArgumentClause::OrderBy(_)))

@@ -25,13 +25,13 @@ pub fn parse(sql: &str) -> Result<(&str, Format)> {
     };
     let tokens = text::tokens(sql).unwrap_or_default();
     let close = text::closing(&tokens, 1).ok_or_else(unsupported)?;
-    let options = tokens[close + 1..]
-        .iter()
-        .filter(|(token, _)| matches!(token, Token::Word(_) | Token::SingleQuotedString(_)));
+    let options = tokens[close + 1..].iter().filter(|(token, _)| {
+        matches!(token, Token::Word(_) | Token::Number(..) | Token::SingleQuotedString(_))
+    });
     let options: Vec<_> =
         options.map(|(token, _)| token.to_string().trim_matches('\'').to_lowercase()).collect();
     let options =
-        options.iter().map(String::as_str).filter(|word| !["with", "format", "true"].contains(word));
+        options.iter().map(String::as_str).filter(|word| !["with", "format", "true", "1"].contains(word));
     let format = match options.collect::<Vec<_>>()[..] {
         ["to", "stdout", "binary"] => Format::Binary,
         ["to", "stdout", "csv"] => Format::Csv { header: false },
