@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from harness import assert_same, eventually
-from test_liveness import ROWS, start  # noqa: F401
+from test_liveness import ROWS, Query, start  # noqa: F401
 from test_security import SMALL, ask, killed_afterwards, peak_mib, postgres
 
 pytestmark = pytest.mark.apart
@@ -151,3 +151,12 @@ def test_a_sort_around_a_subquerys_bounds_spills(up):
         for rest in ["ORDER BY s", "ORDER BY s DESC LIMIT 2000"]:
             wanted = cluster.duckdb.execute(f"SELECT s, m FROM {groups} {rest}").fetchall()
             assert_same(db.execute(f"SELECT s, m_low FROM {groups} {rest}").fetchall(), wanted, ordered=True)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError)
+def test_many_queries_with_long_keys_keep_a_coordinator_within_its_memory(start):
+    cluster = start("--workers 1 --layout fixed --coordinator-flag=--memory=512")
+    cluster.load("t", "SELECT i AS id, repeat(md5(i::TEXT), 30) AS s FROM range(40000) r(i)")
+    queries = [Query(cluster, "SELECT s, SUM(id) FROM t GROUP BY 1", max_rows=100) for _ in range(40)]
+    eventually(lambda: cluster.peak["coordinator-0"] > 512 or all(query.ended.is_set() for query in queries), 120)
+    assert cluster.peak["coordinator-0"] <= 512
