@@ -16,4 +16,5 @@
 **Who tried to break it.** A tester who did not write it compared 486 queries with computed constants to DuckDB. 337 were equal, against 70 before, and 128 were refused.
 But the fix let a wrong answer through: `LAG(x, CASE WHEN true THEN 0 END, 99 IGNORE NULLS)` was refused, and then gave 99 where DuckDB gives NULL.
 The refusal of that 0 knew only casts, sums and differences. So an offset of `1 * 0` was wrong before the fix too, and so was `NTH_VALUE(x, -1 * 1)`. Both refusals now work
-their constant out too, as `test_a_computed_offset_or_place_*` shows. Nobody has tried to break that.
+their constant out too, as `test_a_computed_offset_or_place_*` shows.
+A tester who did not write it compared 34 such constants with DuckDB. A subquery, or one with `current_date` in it, still got past both refusals, and was wrong.

@@ -12,4 +12,6 @@
 
 **Cost.** `backup.json` has a line for each start. A backup from before the copy is in the past of both, and either may replace it: a copy looks just like a cluster that has moved.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it backed up into one folder through two coordinators, after a rolling restart, a kill, checkpoints, an upgrade
+and the loss of the catalog, on both catalogs. None was refused. A copy of a cluster with the embedded catalog was, and so was the original in a folder that the copy
+had written last.

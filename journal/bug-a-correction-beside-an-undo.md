@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it reran the finder's case, and raced some 490 corrections with 280 loads and 63 undos under
+random faults, on both catalogs. No correction was missed, and no row lost or doubled.

@@ -12,4 +12,5 @@
 
 **Cost.** Two more looks at each local partition. An Iceberg table's files are still known only in its folder `data`: elsewhere they are taken as they are named.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it named such tables in 16 ways, here and in a bucket, also two partitions deep. Each gave the table's rows or
+was refused, and a plain folder beside one still loads.

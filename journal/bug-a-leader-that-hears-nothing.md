@@ -12,4 +12,5 @@
 
 **Cost.** Queries over HTTP that came at the start of such an election are refused, though most would have been answered 0.2 s later.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cut each member of etcd off inbound, 24 times in all. Every query was answered within 1.44 s, so the new
+refusal was not seen. With each member paused, and then killed, no query was refused.

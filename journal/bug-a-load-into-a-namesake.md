@@ -12,4 +12,5 @@
 
 **Cost.** To have both, create the second with SQL, in quotes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 14 names by `load`, in parts, with `--replace` and from Python. Capitals, quotes and `public.` were
+refused, and a restore brought back both of two namesakes. `ballpark.public.orders` still made a second table.

@@ -12,4 +12,5 @@
 
 **Cost.** One more request for a load with no id.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it interrupted a long load of `490106c` just before its last step and just after, and upgraded. The rows were
+in once. After `255d56e`, which left no note, the second case still counts twice.

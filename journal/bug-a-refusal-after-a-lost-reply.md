@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it reran the finder's case, and was given the id. Python gives that advice also when the first attempt could
+not even connect.

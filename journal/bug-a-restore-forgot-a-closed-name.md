@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored the grants of a table to come and of a dropped one, into an open cluster and two closed ones.
+Nobody could read either who could not in the original.

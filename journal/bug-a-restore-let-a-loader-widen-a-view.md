@@ -17,4 +17,6 @@ and cannot be read. It guards them as the view will. The checks remain, for what
 
 **Cost.** Three more requests, and an entry for each placeholder. A restore that is broken off leaves those, and the next replaces them.
 
-**Who tried to break it.** Nobody yet, since the placeholders.
+**Who tried to break it.** A tester who did not write it restored 26 views, nested, closed, a loader's, and with CTEs named like each other, into open and closed
+clusters, also after a restore that had broken off. Each gave every role what it had before. In 20 more restores a loader kept trying to fill and alter the filter's
+table, while the command or a node was killed in 16. None of that went in.

@@ -12,4 +12,5 @@
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored a limit of 0 for that admin, for `PUBLIC` and for another user, and a limit of 1. The first two
+were refused, and went through once the advice was followed.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a view must be granted again, as the table must.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored six such views, nested, in a subquery, under other spellings and a loader's, into a cluster
+that had a history and one that had none. Only the admin could read any.

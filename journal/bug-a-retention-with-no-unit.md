@@ -12,4 +12,5 @@
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it restored such a retention from backups of both earlier releases, and that succeeded. But their own `restore`
+sends the bare number, and stops at that table.

@@ -12,4 +12,5 @@
 
 **Cost.** A savepoint that was never set, or is not among the last 1,000, restores nothing, and says so in a notice. A setting's value may have at most 100 bytes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried quoted and repeated names, a failed statement, `AND CHAIN`, psycopg's nesting and 1,200 savepoints.
+One differed from PostgreSQL: `"A"` and `a` are taken for one name.

@@ -13,4 +13,6 @@ client tries a load for as long. After it, `outcome_unknown` is the truth: the c
 
 **Cost.** One more request between nodes, which holds a worker's stop up for at most 0.5 s. If the worker was stopped for good, the statements of the first minute learn so later.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it kept one of two workers stopped for 25 s. Definitions over HTTP and PostgreSQL, a `REVOKE`, a `DELETE` and a
+load waited and succeeded, and a query was answered at once. An `INSERT` failed after 20 s, and left no row. With the worker away for longer, the others ended in 60 to 82
+s, and a coordinator's stop waited for them.

@@ -12,4 +12,5 @@
 
 **Cost.** Each side hashes the file, and holds 2 MiB of it. The command says that an export from a coordinator of an earlier release broke off.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it exported 1,000 columns, 212 MB, no rows, and a column and texts that spell the seal's key. PyArrow and
+DuckDB read each. Sixteen replies that were cut, and two with one bit changed, left the old file in place.

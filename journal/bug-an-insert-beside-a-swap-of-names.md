@@ -12,4 +12,5 @@
 
 **Cost.** Such an INSERT fails with `table_changed`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it raced 436 of them with 84 swaps, through two coordinators. The 176 that succeeded were right, and the rest
+left no row. With no `ALTER` beside it, none gave `table_changed`, in nine types.

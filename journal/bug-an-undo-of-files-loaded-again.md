@@ -12,4 +12,5 @@
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran 73 random histories of moved and rewritten files, `sync` and `undo`. After each of 900 syncs the table
+had just what the files did. This refusal came 21 times.

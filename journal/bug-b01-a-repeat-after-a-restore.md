@@ -12,4 +12,5 @@
 
 **Cost.** `backup.json` has one more field for such a table, and an entry of receipts one more at its end. Earlier releases pass over both. A backup that they made still lacks it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it repeated such a load after 20 restores, in 16 of which the command or a node was killed. It was already in
+each time. After a backup of an earlier release it is still refused, and adds nothing.

@@ -15,4 +15,5 @@ the transaction's own stays, with `not_rolled_back`. That covers an `OR REPLACE`
 
 **Cost.** One more entry for a `CREATE TABLE` that is cancelled. A coordinator that falls behind by the whole history forgets the makers, and its open transactions' views then stay.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran 990 transactions that made a table or view, against cancels and a rival of the same name, with a
+history of a second or two. No rival's was dropped, and none of their own stayed but after a raced `OR REPLACE`, which said so.

@@ -12,4 +12,5 @@
 
 **Cost.** Two more requests for a pattern.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 40 names and patterns from a bucket with a marker for every folder, and with `*`, `?`, `[` and `%` in
+its keys. Each gave what it does on a local disk.

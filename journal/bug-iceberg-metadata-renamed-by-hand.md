@@ -13,4 +13,6 @@ next highest or the lowest descends from it, or if `version-hint.text` names a h
 
 **Cost.** That refusal, and reading the hint, one more file, and those with unusual names. A file that no longer ends like metadata counts as deleted.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 21 folders before and after, among them a rollback, expired snapshots, a cut log, copies and a skewed
+clock. Two that had given an older commit are refused, and none was wrong. Three that had been right are refused too: one with a hint that is too high, one whose
+last file but one is damaged, and one whose renamed commit had changed only a property.

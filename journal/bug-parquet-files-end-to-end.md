@@ -12,4 +12,5 @@
 
 **Cost.** One more read, of a megabyte at most, for files of writers that leave a gap before the footer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 18 files of PyArrow, DuckDB, Polars and Ballpark, with page indexes, no rows, and the text
+`PAR1PAR1`. Each loaded whole, and each of 99 joined pairs was refused.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried nine ways to fill, rename to, drop or remake it as a loader, and each was refused. Long loads,
+replacements and `sync` in parts still work, also from the commands of both earlier releases.

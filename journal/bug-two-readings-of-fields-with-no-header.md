@@ -14,4 +14,5 @@ columns, or if only they can be meant. Where both fit, the load is refused, unle
 
 **Cost.** That refusal, which now also meets `--columns column2` once `ADD COLUMN` has given its table as many columns as the file has fields. One more look at the first file.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared 288 cases of flags, tables and folders before and after. Five differed, all into a table of
+`column1` to `column4`, and are now refused. No second run placed its fields otherwise than the first.
