@@ -1,6 +1,6 @@
 # Answers that nobody read took a coordinator's memory
 
-**How it showed.** One reader sent queries with answers of 1 MB on 400 connections, and read none. A coordinator went past its `--memory` of 512 MiB. It was the same over HTTP, for estimates, and for exports.
+**How it showed.** One reader sent queries with answers of 1 MB on 400 connections, and read none. A coordinator went past its `--memory` of 512 MiB. It was the same over HTTP, with rows or with estimates.
 
 **Found by.** A tester of [the bound on cursors](bug-cursors-take-memory.md).
 

@@ -2,15 +2,20 @@
 
 import contextlib
 import json
+import os
 import resource
+import signal
 import socket
 import time
 from urllib.parse import urlsplit
 
+import pyarrow as pa
 import pytest
 from harness import assert_same, eventually
+from pyarrow import flight
 from test_liveness import ROWS, Query, start  # noqa: F401
 from test_security import SMALL, ask, killed_afterwards, peak_mib, postgres
+from test_sharing import command
 
 pytestmark = pytest.mark.apart
 
@@ -113,6 +118,30 @@ def test_answers_left_unread_over_http_hold_up_only_their_reader_and_only_meanwh
                 assert peak_mib(cluster) < 512
             assert len(cluster.sql(large)) == 10_000
         eventually(lambda: isinstance(ask(cluster, large, reader), list))
+
+
+def test_a_flight_client_that_stops_reading_loses_that_answer_and_keeps_no_coordinator_from_stopping(up):
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("t", "SELECT i AS id, md5(i::TEXT) AS s FROM range(3000000) r(i)")
+    options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {cluster.token}".encode())])
+    with killed_afterwards(cluster), flight.connect(cluster.urls[0].replace("http", "grpc")) as client:
+
+        def begin():
+            rows = client.do_get(flight.Ticket(command("TicketStatementQuery", "SELECT * FROM t")), options)
+            return rows, rows.read_chunk().data.num_rows
+
+        (forgotten, _), (slow, count) = begin(), begin()
+        began = time.monotonic()
+        while time.monotonic() < began + 60:
+            count += slow.read_chunk().data.num_rows
+            time.sleep(0.1)
+        assert count + slow.read_all().num_rows == 3_000_000
+        with pytest.raises((flight.FlightError, pa.ArrowException)):
+            forgotten.read_all()
+        unread = begin()
+        os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
+        eventually(lambda: not cluster.alive("coordinator-0"), seconds=300)
+        del unread
 
 
 def test_a_reader_who_reads_is_not_refused_for_the_answers_before(up):

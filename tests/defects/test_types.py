@@ -274,12 +274,26 @@ def test_the_widest_select_stops_being_planned_at_its_timeout(up, tables, width,
 
 
 @pytest.mark.apart
-@pytest.mark.xfail(strict=False)
-def test_a_select_of_the_widest_table_stops_being_planned_at_its_timeout(up):
-    """DataFusion compares each column with all the others, and cannot be interrupted in that. A fast machine may be done in time."""
+def test_a_select_of_the_widest_table_is_refused_and_it_is_read_in_other_ways(up):
+    """DataFusion compares each column with all the others, and cannot be interrupted in that."""
     cluster = up("--workers 1 --copies 1")
     cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(10_000)))
-    stops_at_its_timeout(cluster, "SELECT * FROM wide", "timeout")
+    cluster.check("SELECT x0, x9999 FROM wide")
+    cluster.run("export", "wide", file := cluster.folder / "wide.parquet")
+    assert cluster.duckdb.execute(f"FROM '{file}'").fetchall() == [(1,) * 10_000]
+    stops_at_its_timeout(cluster, "SELECT * FROM wide", "too_large")
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("item", ["{}", "SUM({})"])
+def test_casts_nested_over_what_cannot_be_null_are_planned_in_good_time(up, item):
+    cluster, value = with_orders(up), "id"
+    for _ in range(14):
+        value = f"({value}::BIGINT::INT::BOOLEAN IS TRUE)::INT"
+    try:
+        cluster.check(f"SELECT {item.format(value)} FROM orders", seconds=30)
+    finally:
+        cluster.kill("coordinator-0")
 
 
 def test_a_star_counts_the_columns_of_just_the_tables_that_it_names(up):

@@ -23,6 +23,7 @@ mod seal;
 mod status;
 mod text;
 mod tokens;
+mod uptake;
 mod weight;
 mod whole;
 mod wrapper;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use ballpark_cluster::Coordinator;
 use ballpark_error::{Error, Result};
+use futures::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -34,11 +35,12 @@ use crate::http;
 use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
+use crate::uptake::InPieces;
 use crate::weight::{Streams, Weighed, weigh_headers};
 
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
-const DEAF: Duration = Duration::from_secs(30);
+pub const DEAF: Duration = Duration::from_secs(30);
 /// Closing a socket on unread data resets it, which can destroy a reply on its way: the refusal of a load
 /// that is still being sent, say. So what the client sends is read for this long after the last reply.
 const LINGER: Duration = Duration::from_secs(2);
@@ -172,7 +174,8 @@ async fn serve_http(
     routes: Router,
     visitor: &Arc<Visitor>,
 ) -> std::io::Result<()> {
-    let mut builder = auto::Builder::new(Streams(visitor.clone()));
+    let streams = Streams::of(visitor);
+    let mut builder = auto::Builder::new(streams.clone());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);
     builder
         .http2()
@@ -181,11 +184,16 @@ async fn serve_http(
         .keep_alive_interval(HEARTBEAT)
         .keep_alive_timeout(DEAF);
     let (routes, sender) = (TowerToHyperService::new(routes), visitor.clone());
-    let service = service_fn(move |request| routes.call(weigh_headers(request, &sender)));
+    let service = service_fn(move |request| {
+        routes.call(weigh_headers(request, &sender)).map_ok(|reply| reply.map(InPieces::of))
+    });
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         ended = connection.as_mut() => return ended.map_err(std::io::Error::other),
         () = visitor.asked_to_leave() => connection.as_mut().graceful_shutdown(),
     }
-    connection.await.map_err(std::io::Error::other)
+    tokio::select! {
+        ended = connection => ended.map_err(std::io::Error::other),
+        () = streams.ended_for(DEAF) => Ok(()),
+    }
 }

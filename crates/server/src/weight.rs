@@ -2,16 +2,23 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::http::Request;
+use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::door::Visitor;
 use crate::earshot::Earshot;
+use crate::listen::DEAF;
+use crate::uptake::while_taken;
 
 /// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
 const STREAM_BYTES: usize = 2 << 10;
@@ -28,14 +35,42 @@ pub fn weigh_headers<B>(request: Request<B>, visitor: &Visitor) -> Request<B> {
 
 /// Runs each HTTP/2 stream of a connection as a task.
 #[derive(Clone)]
-pub struct Streams(pub Arc<Visitor>);
+pub struct Streams {
+    visitor: Arc<Visitor>,
+    /// How many are running. `None` until there has been one.
+    running: watch::Sender<Option<usize>>,
+}
+
+impl Streams {
+    pub fn of(visitor: &Arc<Visitor>) -> Self {
+        Self { visitor: visitor.clone(), running: watch::Sender::new(None) }
+    }
+
+    /// Returns once all have ended so long ago. Their last bytes may still wait for a client that gives them no room.
+    pub async fn ended_for(&self, time: Duration) {
+        let mut running = self.running.subscribe();
+        loop {
+            _ = running.wait_for(|count| *count == Some(0)).await;
+            if timeout(time, running.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Streams {
     fn execute(&self, stream: F) {
-        self.0.weigh(STREAM_BYTES);
-        if !self.0.evicted.is_cancelled() {
-            tokio::spawn(stream);
+        self.visitor.weigh(STREAM_BYTES);
+        if self.visitor.evicted.is_cancelled() {
+            return;
         }
+        self.running.send_modify(|count| *count.get_or_insert(0) += 1);
+        let running = self.running.clone();
+        tokio::spawn(async move {
+            // A stream that panics has ended too.
+            _ = AssertUnwindSafe(while_taken(stream, DEAF)).catch_unwind().await;
+            running.send_modify(|count| *count = count.map(|count| count - 1));
+        });
     }
 }
 

@@ -73,6 +73,8 @@ use crate::scatter::Crew;
 use crate::task::{Dispatcher, Memory};
 use crate::{Caller, Coordinator, access, projection};
 
+const MOST_OUTLINED_BYTES: usize = 128 << 10;
+
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
     admission: Arc<Admission>,
@@ -305,6 +307,10 @@ impl Coordinator {
         snapshot: &Arc<Snapshot>,
         caller: &Caller,
     ) -> Option<Query> {
+        // A statement so long is slow for its length, and its outline would only double its memory.
+        if request.sql.len() > MOST_OUTLINED_BYTES {
+            return None;
+        }
         let outline = self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), caller));
         let reading = match outline.await.ok()? {
             Statement::Online(plan) => Reading::Online(Arc::new(plan)),

@@ -24,8 +24,9 @@ const MOST_TERMS: usize = 1_000_000;
 /// A small node allows one for each so many of its bytes, and always a few more than a statement can spell out.
 const NODE_BYTES_A_TERM: usize = 4096;
 const SPELLED_TERMS: usize = 205_000;
-/// About what one copy of a term takes.
+/// About what one copy of a term takes. A plan of over so many asks whether the node has room for them.
 const BYTES_A_TERM: usize = 200;
+const TRIFLING_TERMS: usize = 10_000;
 /// A step weighs as much as so many.
 const TERMS_A_STEP: usize = 20;
 /// What one pass may add to a plan in order to save time.
@@ -64,7 +65,7 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
     match terms_of_plan(plan).max(written_out.get()) {
         terms if terms > most_terms() => Err(too_large().into()),
         // Several such plans may be under way.
-        terms if terms > SPARE_TERMS => Ok(ballpark_memory::Watch::default().check(terms * BYTES_A_TERM)?),
+        terms if terms > TRIFLING_TERMS => Ok(ballpark_memory::Watch::default().check(terms * BYTES_A_TERM)?),
         _ => Ok(()),
     }
 }

@@ -34,7 +34,7 @@ pub const MOST_DEPTH: usize = 200;
 pub const MOST_SELECTS: usize = 100;
 pub const MOST_NESTED_QUERIES: usize = 16;
 /// Of a list other than IN's or the rows of VALUES. DataFusion compares each with all the others.
-const MOST_ITEMS: usize = 2_500;
+pub const MOST_ITEMS: usize = 2_500;
 /// Of the ORDER BYs in all of a statement's aggregates. Each key is kept for each row, and counted only a batch at a time.
 const MOST_AGGREGATE_KEYS: usize = 256;
 

@@ -20,10 +20,14 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
 use super::bulk;
-use crate::dialect::mend_floats;
+use crate::dialect::{Kernel, mend_floats};
 
 /// A range names its time twice, and that may hold another comparison of a year.
 const MOST_TERMS_OF_A_TIME: usize = 16;
+/// DataFusion asks a cast's operand twice whether it can be NULL, and cannot be interrupted in that. A call knows without asking.
+const MOST_NESTED_CASTS: usize = 6;
+/// About what all the copies of one operator or value take, while a query is planned.
+const BYTES_A_NODE: usize = 1 << 10;
 
 /// These stand for a CASE, a cast or a constant, and cannot be called.
 const SHORTHANDS: [&str; 10] = [
@@ -72,7 +76,7 @@ impl Simplifier {
 
     /// Its operands are already simple.
     fn node(&self, expr: Expr) -> Result<Expr> {
-        ballpark_memory::carry_on()?;
+        ballpark_memory::afford(BYTES_A_NODE)?;
         Ok(match expr {
             Expr::ScalarFunction(ScalarFunction { func, args }) if SHORTHANDS.contains(&func.name()) => {
                 match func.simplify(args, &self.0)? {
@@ -82,6 +86,10 @@ impl Simplifier {
             }
             _ if is_constant(&expr) => {
                 ExprSimplifier::new(self.0.clone()).simplify(mend_floats(expr, &DFSchema::empty())?)?
+            }
+            Expr::Cast(mut cast) if nested_casts(&cast.expr) >= MOST_NESTED_CASTS => {
+                *cast.expr = Kernel::Labelled.of(vec![std::mem::take(&mut cast.expr), lit("as it is")]);
+                Expr::Cast(cast)
             }
             Expr::Not(inner) => negated(*inner),
             Expr::Between(Between { expr, negated: is_negated, low, high }) => {
@@ -177,6 +185,18 @@ impl Simplifier {
             None => lit(ScalarValue::try_new_null(&self.0.get_data_type(&first)?)?),
         })
     }
+}
+
+/// The most that lie one within another, with no call between.
+fn nested_casts(expr: &Expr) -> usize {
+    let mut most = 0;
+    if !matches!(expr, Expr::ScalarFunction(_)) {
+        _ = expr.apply_children(|operand| {
+            most = most.max(nested_casts(operand));
+            Ok(TreeNodeRecursion::Continue)
+        });
+    }
+    most + usize::from(matches!(expr, Expr::Cast(_)))
 }
 
 /// Whether it computes the same value for every row, from operands that are known.

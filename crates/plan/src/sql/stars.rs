@@ -1,4 +1,4 @@
-//! A `*` over several tables may stand for only so many columns.
+//! A `*` may stand for only so many columns.
 //!
 //! DataFusion spells out the name of each column of a select list again for each later one, and cannot be interrupted in that.
 //! How many a `*` stands for is known only as it plans the FROM, so the items that are starred are noted beforehand.
@@ -19,10 +19,12 @@ use super::using::name_of;
 
 /// As in PostgreSQL. They take about half a second.
 const MOST_COLUMNS: usize = 1_664;
+/// One table's may be as many as a select list could name.
+const MOST_OF_ONE_TABLE: usize = super::limits::MOST_ITEMS;
 
 #[derive(Debug, Default)]
 pub struct Stars {
-    /// The number of the SELECT of each item that is starred beside another.
+    /// The number of the SELECT of each item that is starred.
     selects: HashMap<Span, usize>,
     /// How many columns each of those SELECTs has been given so far.
     columns: Vec<usize>,
@@ -42,13 +44,20 @@ impl Stars {
 
     pub fn add(&mut self, select: usize, columns: usize) -> Result<()> {
         self.columns[select] += columns;
-        if self.columns[select] > MOST_COLUMNS {
-            let message = format!(
-                "a * over several tables may stand for {MOST_COLUMNS} columns; name those that you need"
-            );
-            return Err(Error::user("too_large", message).into());
-        }
-        Ok(())
+        let message = match self.columns[select] {
+            _ if columns > MOST_OF_ONE_TABLE => {
+                format!(
+                    "a * may stand for {MOST_OF_ONE_TABLE} columns; name those that you need, or export the table"
+                )
+            }
+            all if all > columns && all > MOST_COLUMNS => {
+                format!(
+                    "a * over several tables may stand for {MOST_COLUMNS} columns; name those that you need"
+                )
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::user("too_large", message).into())
     }
 }
 
@@ -59,7 +68,7 @@ impl Visitor for Stars {
         let is_starred =
             |item: &&TableFactor| select.projection.iter().any(|column| stands_for(column, item));
         let starred = select.from.iter().flat_map(items).filter(is_starred).collect_vec();
-        if starred.len() > 1 {
+        if !starred.is_empty() {
             self.selects.extend(starred.iter().map(|item| (item.span(), self.columns.len())));
             self.columns.push(0);
         }

@@ -1,0 +1,91 @@
+//! Whether a client is taking its reply.
+//!
+//! The kernel ends a connection whose client stops reading. But a client of HTTP/2 goes on reading its socket, and only gives
+//! one stream no more room. So a reply is handed over in small pieces, and a stream that has taken none for a while is reset.
+//! The others of its connection go on. Small pieces also leave little in buffers that are counted for nobody.
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use hyper::body::{Body, Frame, SizeHint};
+use tokio::time::{Instant, sleep_until};
+
+const PIECE_BYTES: usize = 32 << 10;
+
+tokio::task_local! {
+    /// When this stream was given a piece, unless it has asked for the next.
+    static OFFERED: Cell<Option<Instant>>;
+}
+
+/// Runs a stream until it ends, or has left a piece of its reply untaken for so long.
+pub async fn while_taken(stream: impl Future, patience: Duration) {
+    let deaf = async {
+        while let since = OFFERED.with(Cell::get).unwrap_or_else(Instant::now)
+            && since.elapsed() < patience
+        {
+            sleep_until(since + patience).await;
+        }
+    };
+    let either = async {
+        tokio::select! {
+            biased;
+            _ = stream => {}
+            () = deaf => {}
+        }
+    };
+    OFFERED.scope(Cell::new(None), either).await
+}
+
+pub struct InPieces {
+    body: axum::body::Body,
+    rest: Bytes,
+}
+
+impl InPieces {
+    pub fn of(body: axum::body::Body) -> Self {
+        Self { body, rest: Bytes::new() }
+    }
+}
+
+impl Body for InPieces {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        // Under HTTP/1 there is no such task.
+        let note = |offered| _ = OFFERED.try_with(|it| it.set(offered));
+        note(None);
+        if self.rest.is_empty() {
+            match ready!(Pin::new(&mut self.body).poll_frame(context))
+                .map(|frame| frame.map(Frame::into_data))
+            {
+                Some(Ok(Ok(data))) => self.rest = data,
+                Some(Ok(Err(trailers))) => return Poll::Ready(Some(Ok(trailers))),
+                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
+                None => return Poll::Ready(None),
+            }
+        }
+        // A slice would keep the whole.
+        let piece = Bytes::copy_from_slice(&self.rest[..self.rest.len().min(PIECE_BYTES)]);
+        self.rest.advance(piece.len());
+        note(Some(Instant::now()));
+        Poll::Ready(Some(Ok(Frame::data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body
+            .size_hint()
+            .exact()
+            .map_or_else(SizeHint::new, |more| SizeHint::with_exact(more + self.rest.len() as u64))
+    }
+}

@@ -1,0 +1,16 @@
+# A Flight client that stopped reading was never disconnected
+
+**How it showed.** A notebook fetched one row of a large answer by ADBC, and went idle. Its answer was held for ever, and its coordinator, once sent SIGTERM, refused new clients and never stopped.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The kernel was left to notice a client that reads nothing for 30 s. Under HTTP/2 the client's library goes on reading the socket, and only gives the stream no room.
+
+**Fix.** Every reply is handed over in pieces of 32 KiB, and a stream that takes none for 30 s is reset (`server/uptake.rs`). The connection's other streams go on.
+A coordinator that is stopping closes a connection 30 s after its last stream has ended.
+
+**Test.** `test_a_flight_client_that_stops_reading_*` in `tests/defects/test_memory.py`.
+
+**Cost.** Each byte of a reply is copied once more. A Flight client that pauses for 30 s in the middle of an answer gets an error, as the others do.
+
+**Who tried to break it.** Nobody yet.
