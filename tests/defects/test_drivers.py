@@ -242,3 +242,17 @@ def test_the_catalog_lists_views_and_counts_what_it_lacks_as_zero(up):
         assert db.execute("SELECT table_name FROM information_schema.views").fetchall() == [("v",)]
         assert db.execute("SELECT COUNT(*) FROM information_schema.table_constraints").fetchall() == [(0,)]
         assert db.execute("SELECT (SELECT COUNT(*) FROM pg_catalog.pg_trigger) + 1").fetchall() == [(1,)]
+
+
+def test_a_cursor_whose_fetch_has_failed_gives_no_more_rows(up):
+    """A cancel while the rows are sent fails it in the same way."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id, IF(i = 5000, chr(0), 'k') AS s FROM range(6000) r(i)")
+    with postgres(cluster, cluster.token, autocommit=False) as db:
+        db.execute("DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id")
+        db.execute("DECLARE other CURSOR FOR SELECT id FROM t ORDER BY id")
+        with pytest.raises(psycopg.errors.CharacterNotInRepertoire):
+            db.execute("FETCH 5990 FROM c")
+        with pytest.raises(psycopg.errors.InvalidSqlStatementName):
+            db.execute("FETCH ALL FROM c")
+        assert len(db.execute("FETCH ALL FROM other").fetchall()) == 6000

@@ -99,6 +99,7 @@ impl Postgres {
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
+            moved: Vec::new(),
             held: visitor.hold(),
             unfetched: visitor.hold_rows(),
         };
@@ -115,7 +116,9 @@ struct Conversation {
     cancel: Cancel,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
-    /// For the SQL of those.
+    /// The portals that the present message has taken rows from.
+    moved: Vec<String>,
+    /// For the SQL of the statements and portals.
     held: Held,
     unfetched: Unfetched,
 }
@@ -193,7 +196,10 @@ impl Conversation {
                 self.cancel = Cancel::watch(&self.cancels).await;
             }
             ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
+            self.moved.clear();
             if !skipping && let Err(error) = self.answer(message).await {
+                // Their client cannot tell which rows it has missed, so they must give no more.
+                self.portals.retain(|name, _| !self.moved.contains(name));
                 let error = match self.session.abandon_batch().await {
                     Ok(()) => error,
                     Err(stays) => Error { message: format!("{error}; {stays}"), ..stays },
@@ -372,6 +378,7 @@ impl Conversation {
         if sql.is_empty() {
             return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
         }
+        self.moved.push(name.into());
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
             None => {
@@ -454,6 +461,7 @@ impl Conversation {
             Cursor::Fetch { name, count } => {
                 let portal = find(&mut self.portals, &name)?;
                 let (sql, begun) = (portal.sql.clone(), portal.reply.take());
+                self.moved.push(name.clone());
                 let mut reply = match begun {
                     Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
                     None => self.run_in_session(&sql, false).await?,
