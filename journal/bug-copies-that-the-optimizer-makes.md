@@ -10,10 +10,11 @@ more: a filter carried across a hundred keys of a join, or moved through layers 
 
 **Fix.** The copies that a query cannot do without are counted beforehand, subqueries and all. Those that only save time, which are all the moves of a filter, come out of an allowance of
 65,536 terms a pass. Once it is spent, a condition stays where it is, so the query is still answered. A year becomes a range only of a short expression.
-The limit follows the coordinator's memory, and a large plan asks whether that memory is free.
+The limit follows the coordinator's memory, and a large plan asks whether that memory is free. Long statements that come together are planned in turn, within a quarter of it.
 
-**Test.** `test_no_copies_that_the_optimizer_makes_*` in `tests/defects/test_sharing.py`. `test_a_condition_is_not_moved_*` and `test_what_must_be_copied_*` in `test_memory.py`.
+**Test.** `test_no_copies_that_the_optimizer_makes_*` in `tests/defects/test_sharing.py`. `test_a_condition_is_not_moved_*`, `test_what_must_be_copied_*` and `test_long_lists_*` in `test_memory.py`.
 
 **Cost.** A long list over many branches rules out none of their segments. A coordinator of under 4 GiB refuses plans of over one term for each 4 KiB, or 205,000, as `too_large`.
+A statement of over 128 KiB has no first line until it is planned.
 
 **Who tried to break it.** Nobody yet.

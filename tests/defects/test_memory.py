@@ -7,6 +7,7 @@ import resource
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pyarrow as pa
@@ -87,6 +88,16 @@ def test_what_must_be_copied_is_refused_before_it_takes_a_coordinators_memory(up
     cluster = small_cluster(up)
     with killed_afterwards(cluster):
         assert "too_large" in ask(cluster, COPIED[how])
+        assert peak_mib(cluster) < 512
+
+
+def test_long_lists_that_come_together_are_planned_in_turn(up):
+    cluster = small_cluster(up)
+    sql = f"SELECT COUNT(*) FROM t WHERE x IN ({values(100_000)})"
+    tokens = [cluster.token, cluster.tokens["reader"], cluster.tokens["loader"]] * 5
+    with killed_afterwards(cluster), ThreadPoolExecutor(len(tokens)) as pool:
+        for answer in pool.map(lambda token: ask(cluster, sql, token, seconds=300), tokens):
+            assert answer == [[3]] or "out_of_memory" in answer
         assert peak_mib(cluster) < 512
 
 

@@ -162,24 +162,29 @@ impl Coordinator {
         let snapshot = self.newest_snapshot(false).await?;
         let plan = self.planning(&QueryRequest::new(sql), caller.sight_of(&snapshot, &snapshot), caller);
         let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, admitted.rivals));
-        self.plan_in_time(plan, urgent, admitted.into(), caller).await
+        self.plan_in_time(plan, self.queries.planner.room_for(sql), urgent, admitted.into(), caller).await
     }
 
     /// A plan that nobody waits for stops at its next step. Until then its user is still running a query.
     async fn plan_in_time(
         &self,
         plan: impl FnOnce() -> Result<Statement> + Send + 'static,
+        room: impl Future<Output = impl Send + 'static>,
         urgent: Priority,
         admitted: Arc<Admitted>,
         caller: &Caller,
     ) -> Result<Statement> {
         let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
-        let planning = move || {
-            let _admitted = admitted;
-            plan()
+        let planning = async {
+            let room = room.await;
+            let job = move || {
+                let _held = (admitted, room);
+                plan()
+            };
+            self.queries.planner.plan(urgent, job).await
         };
         tokio::select! {
-            planned = self.queries.planner.plan(urgent, planning) => planned,
+            planned = planning => planned,
             error = run::overdue(timeout.map(Duration::from_secs_f64), urgent.age()) => Err(error),
         }
     }
@@ -272,10 +277,11 @@ impl Coordinator {
         admitted: Arc<Admitted>,
         caller: &Caller,
     ) -> impl Future<Output = Result<Query>> + use<> {
+        let room = self.queries.planner.room_for(&request.sql);
         let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
         let id = request.load_id.clone();
         async move {
-            let statement = self.plan_in_time(plan, urgent, admitted, &caller).await?;
+            let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
             self.prepare(statement, id.as_deref(), &caller).await
         }
     }

@@ -25,6 +25,9 @@ const COURTESY: Duration = Duration::from_millis(1500);
 const OUTLINE_AFTER: Duration = Duration::from_millis(400);
 /// From then.
 const LATE_AFTER: Duration = Duration::from_millis(600);
+/// About what planning takes for each value of a statement, and for each of its bytes.
+const BYTES_A_VALUE: usize = 2 << 10;
+const BYTES_A_BYTE: usize = 32;
 
 pub(super) struct Planner {
     pool: Pool,
@@ -34,6 +37,8 @@ pub(super) struct Planner {
     /// Held by the one late query that is queueing for an outline among the others.
     late: Mutex<()>,
     arriving: watch::Sender<usize>,
+    /// A permit for each mebibyte that long statements may take together.
+    room: Arc<Semaphore>,
 }
 
 /// Dropped once its query has a first line, or has failed.
@@ -48,12 +53,21 @@ impl Planner {
             outliners,
             late: Mutex::default(),
             arriving: watch::Sender::new(0),
+            room: Arc::new(Semaphore::new(room_in_mebibytes())),
         }
     }
 
     pub fn arrive(&self) -> Arriving<'_> {
         self.count(|arriving| arriving + 1);
         Arriving(self)
+    }
+
+    /// To be held while the statement is planned. A short one takes none, and never waits.
+    pub fn room_for(&self, sql: &str) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        let values = sql.bytes().filter(|&byte| byte == b',').count();
+        let mebibytes = ((values * BYTES_A_VALUE + sql.len() * BYTES_A_BYTE) >> 20).min(room_in_mebibytes());
+        let room = (mebibytes > 4).then(|| self.room.clone());
+        async move { room?.acquire_many_owned(mebibytes as u32).await.ok() }
     }
 
     pub async fn plan<T: Send + 'static>(
@@ -99,6 +113,10 @@ impl Planner {
             *arriving == FEW
         });
     }
+}
+
+fn room_in_mebibytes() -> usize {
+    (ballpark_memory::total() / 4) >> 20
 }
 
 impl Drop for Arriving<'_> {
