@@ -1025,3 +1025,54 @@ def test_a_restore_that_is_run_again_leaves_no_placeholder_and_lends_no_history(
     assert sorted(row[0] for row in new.sql("SHOW VIEWS")) == ["asked", "far", "near"]
     assert ask(new, "SELECT * FROM far", new.tokens["reader"]) == [[1, 1]]
     assert "forbidden" in ask(new, "SELECT * FROM asked", new.tokens["reader"])
+
+
+def test_a_mask_that_names_no_column_is_refused_and_shows_nothing(up):
+    cluster = up(ONE)
+    cluster.load("staff", 'SELECT 1 AS id, 90000 AS salary, 7 AS "Bonus"')
+    cluster.load("teams", "SELECT 1 AS id, 5 AS budget")
+    cluster.sql("REVOKE SELECT ON staff FROM PUBLIC")
+    for star, rest in [
+        ("* REPLACE (0 AS salry)", "staff"),
+        ("* REPLACE (0 AS bonus)", "staff"),
+        ("s.* REPLACE (0 AS budget)", "staff s JOIN teams USING (id)"),
+        ("* REPLACE (0 AS salary)", "(SELECT id, salary AS pay FROM staff)"),
+    ]:
+        assert "unknown_column" in ask(cluster, f"SELECT {star} FROM {rest}")
+    for sql in [
+        'SELECT * REPLACE (0 AS "Bonus", id AS salary) FROM staff',
+        "SELECT * REPLACE (0 AS budget, 1 AS salary) FROM staff JOIN teams USING (id)",
+        "SELECT t.* REPLACE (salary AS budget), s.id + 1 FROM (staff s JOIN teams t ON s.id = t.id)",
+        "SELECT j.* REPLACE (0 AS budget) FROM (teams CROSS JOIN (SELECT 2 AS two) x) j",
+        "WITH c (a, b) AS (SELECT * FROM teams) SELECT * REPLACE (0 AS b) FROM c UNION ALL SELECT * REPLACE (1 AS y) FROM (VALUES (1, 2)) v (x, y)",
+    ]:
+        cluster.check(sql)
+    cluster.sql("CREATE VIEW masked AS SELECT * REPLACE (0 AS salary) FROM staff")
+    assert ask(cluster, "SELECT * FROM masked", cluster.tokens["reader"]) == [[1, 0, 7]]
+    cluster.sql("ALTER TABLE staff RENAME COLUMN salary TO pay")
+    assert "unknown_column" in ask(cluster, "SELECT * FROM masked", cluster.tokens["reader"])
+
+
+def test_a_closed_table_is_not_renamed_into_the_grants_of_another(up):
+    cluster = up(ONE)
+    for table in ["staff", "sales"]:
+        cluster.sql(f"CREATE TABLE {table} AS SELECT 1 AS id")
+        cluster.sql(f"REVOKE SELECT ON {table} FROM PUBLIC")
+    for statement in ["GRANT SELECT ON sales TO reader", "ALTER TABLE sales RENAME TO old", "DROP TABLE old"]:
+        cluster.sql(statement)
+    assert "grants of its own" in ask(cluster, "ALTER TABLE staff RENAME TO old")
+    for statement in ["REVOKE SELECT ON old FROM reader", "ALTER TABLE staff RENAME TO old"]:
+        cluster.sql(statement)
+    assert "forbidden" in ask(cluster, "SELECT * FROM old", cluster.tokens["reader"])
+
+
+def test_a_name_with_capitals_escapes_neither_a_revoke_nor_a_limit_that_was_written_alike(up):
+    cluster = up(ONE)
+    cluster.sql("REVOKE SELECT ON Payroll FROM PUBLIC")
+    file = cluster.load("other", "SELECT 1 AS id")
+    for name in ["Payroll", "public.payroll"]:
+        assert "load into payroll" in cluster.run("load", name, file, check=False).stderr
+    token = cluster.issue("Ada")
+    eventually(lambda: ask(cluster, "SELECT 1", token) == [[1]])
+    cluster.sql("ALTER USER Ada SET max_queries = 0")
+    assert "shut out" in ask(cluster, "SELECT 1", token)

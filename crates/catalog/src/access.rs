@@ -143,6 +143,19 @@ impl Access {
         }
     }
 
+    /// Grants outlive their tables, so those of the new name may have been meant for another.
+    pub fn require_no_new_readers(&self, old: &str, new: &str) -> Result<()> {
+        let (Some(now), Some(then)) = (self.readers.get(old), self.readers.get(new)) else { return Ok(()) };
+        if now.contains(PUBLIC) || then.is_subset(now) {
+            return Ok(());
+        }
+        let what = format!("the name {new} has grants of its own, to some who may not read {old}");
+        Err(Error::user(
+            "bad_request",
+            format!("{what}; revoke those, or grant them {old} first, as SHOW GRANTS has them"),
+        ))
+    }
+
     pub fn check(&self, change: &AccessChange) -> Result<()> {
         let AccessChange::Save(new) = change else { return Ok(()) };
         let kept = self.saved.iter().filter(|old| old.owner == new.owner && old.name != new.name);

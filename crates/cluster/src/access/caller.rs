@@ -115,10 +115,11 @@ impl Caller {
         let own = of(&|to| self.is_user(to)).or_else(|| of(&|to| self.is_in_group(to)));
         let value = own.or_else(|| of(&|to| to == PUBLIC));
         // A limit under the bare name may be meant for this user, and may be all that shuts them out. So it holds, but
-        // lifts no other.
+        // lifts no other. SQL puts a name that has no quotes in lower case.
         let is_limit = matches!(setting, Setting::MaxQueries | Setting::StatementTimeout);
         let is_in_doubt = is_limit && of(&|to| self.is_user(to)).is_none();
-        let doubtful = of(&|to| is_in_doubt && to == self.name && to != PUBLIC && !self.is_in_group(to));
+        let is_name = |to: &str| to == self.name || to == self.name.to_lowercase();
+        let doubtful = of(&|to| is_in_doubt && is_name(to) && to != PUBLIC && !self.is_in_group(to));
         value.into_iter().chain(doubtful).reduce(f64::min).filter(|value| value.is_finite())
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_catalog::{Definition, Snapshot, is_staged_by_a_load, require_table_name, staging_name};
+use ballpark_catalog::{Definition, PUBLIC, Snapshot, is_staged_by_a_load, require_table_name, staging_name};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
 
@@ -91,7 +91,11 @@ impl LoadRequest {
         let (name, folded) = (&self.table, self.table.to_lowercase());
         let in_sql = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"');
         let exists = |name: &str| snapshot.tables.contains_key(name) || snapshot.views.contains_key(name);
-        if exists(name) || !exists(in_sql) {
+        // A table may be closed before its first load.
+        let readers = &snapshot.access.readers;
+        let is_closed =
+            !readers.contains_key(name) && readers.get(in_sql).is_some_and(|it| !it.contains(PUBLIC));
+        if exists(name) || !(exists(in_sql) || is_closed) {
             return Ok(());
         }
         let advice = format!("load into {in_sql}, or choose another name");

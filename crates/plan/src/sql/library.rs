@@ -132,6 +132,7 @@ impl<'a> Names<'a> {
         let (ctes, doubts) = (Ctes::of(&statement), Doubts::of(&statement));
         let plan = self.planner().sql_statement_to_plan(statement)?;
         doubts.settle(&plan)?;
+        self.tables.stars.lock().require_replaced()?;
         ctes.label(self.views.write_out(plan)?)
     }
 

@@ -185,10 +185,10 @@ impl RelationPlanner for KeylessTables {
         if self.is_asking.fetch_not(Relaxed) {
             return Ok(RelationPlanning::Original(table.into()));
         }
-        let starred_by = self.stars.lock().select_of(&table);
+        let place = self.stars.lock().place_of(&table);
         let plan = context.plan(table)?;
         let width = plan.schema().fields().len();
-        starred_by.map_or(Ok(()), |select| self.stars.lock().add(select, width))?;
+        place.map_or(Ok(()), |place| self.stars.lock().add(place, plan.schema()))?;
         bulk::check_columns(self.columns.fetch_add(width, Relaxed) + width)?;
         let plan = without_keys(plan)?.data;
         Ok(RelationPlanning::Planned(PlannedRelation::new(plan, None).into()))

@@ -1,13 +1,14 @@
-//! A `*` may stand for only so many columns.
+//! A `*` may stand for only so many columns, and must have those that it replaces.
 //!
 //! DataFusion spells out the name of each column of a select list again for each later one, and cannot be interrupted in that.
 //! How many a `*` stands for is known only as it plans the FROM, so the items that are starred are noted beforehand.
+//! DataFusion also passes over a name in REPLACE that is no column, and so would show one that was to be masked.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use ballpark_error::Error;
-use datafusion::common::Result;
+use datafusion::common::{DFSchema, Result};
 use datafusion::sql::sqlparser::ast::{
     Select, SelectItem, SelectItemQualifiedWildcardKind, Spanned, Statement, TableFactor, TableWithJoins,
     Visit, Visitor,
@@ -28,6 +29,8 @@ pub struct Stars {
     selects: HashMap<Span, usize>,
     /// How many columns each of those SELECTs has been given so far.
     columns: Vec<usize>,
+    /// Each name in a REPLACE that no item has had so far, with the items that its `*` stands for.
+    replaced: Vec<(String, Vec<Span>)>,
 }
 
 impl Stars {
@@ -38,11 +41,26 @@ impl Stars {
     }
 
     /// Of an item that is about to be planned.
-    pub fn select_of(&mut self, item: &TableFactor) -> Option<usize> {
-        if self.selects.is_empty() { None } else { self.selects.remove(&item.span()) }
+    pub fn place_of(&self, item: &TableFactor) -> Option<Span> {
+        (!self.selects.is_empty() || !self.replaced.is_empty()).then(|| item.span())
     }
 
-    pub fn add(&mut self, select: usize, columns: usize) -> Result<()> {
+    /// Once the whole statement has been planned.
+    pub fn require_replaced(&self) -> Result<()> {
+        let Some((name, _)) = self.replaced.first() else { return Ok(()) };
+        let message = format!(
+            "REPLACE names {name}, which is no column of its *; a name with capitals needs double quotes"
+        );
+        Err(Error::user("unknown_column", message).into())
+    }
+
+    pub fn add(&mut self, place: Span, item: &DFSchema) -> Result<()> {
+        self.replaced.retain(|(name, places)| {
+            !(places.contains(&place) && item.has_column_with_unqualified_name(name))
+        });
+        let (Some(select), columns) = (self.selects.remove(&place), item.fields().len()) else {
+            return Ok(());
+        };
         self.columns[select] += columns;
         let message = match self.columns[select] {
             _ if columns > MOST_OF_ONE_TABLE => {
@@ -72,14 +90,31 @@ impl Visitor for Stars {
             self.selects.extend(starred.iter().map(|item| (item.span(), self.columns.len())));
             self.columns.push(0);
         }
+        for column in &select.projection {
+            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = column
+                && let Some(replaced) = &options.opt_replace
+            {
+                let all = select.from.iter().flat_map(items_and_joins);
+                let places = all.filter(|item| stands_for(column, item)).map(Spanned::span).collect_vec();
+                self.replaced
+                    .extend(replaced.items.iter().map(|it| (it.column_name.value.clone(), places.clone())));
+            }
+        }
         ControlFlow::Continue(())
     }
 }
 
-fn items(joined: &TableWithJoins) -> Vec<&TableFactor> {
+fn items(joined: &TableWithJoins) -> impl Iterator<Item = &TableFactor> {
+    items_and_joins(joined).into_iter().filter(|item| !matches!(item, TableFactor::NestedJoin { .. }))
+}
+
+/// A join in parentheses may have a name of its own.
+fn items_and_joins(joined: &TableWithJoins) -> Vec<&TableFactor> {
     let all = joined.joins.iter().map(|join| &join.relation).chain([&joined.relation]);
     all.flat_map(|item| match item {
-        TableFactor::NestedJoin { table_with_joins, .. } => items(table_with_joins),
+        TableFactor::NestedJoin { table_with_joins, .. } => {
+            [vec![item], items_and_joins(table_with_joins)].concat()
+        }
         other => vec![other],
     })
     .collect()
@@ -89,7 +124,11 @@ fn stands_for(column: &SelectItem, item: &TableFactor) -> bool {
     match column {
         SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
             let starred = table.0.last().and_then(|part| part.as_ident());
-            starred.zip(name_of(item)).is_some_and(|(a, b)| a.value.eq_ignore_ascii_case(&b.value))
+            let name = match item {
+                TableFactor::NestedJoin { alias, .. } => alias.as_ref().map(|alias| &alias.name),
+                other => name_of(other),
+            };
+            starred.zip(name).is_some_and(|(a, b)| a.value.eq_ignore_ascii_case(&b.value))
         }
         other => matches!(other, SelectItem::Wildcard(_)),
     }

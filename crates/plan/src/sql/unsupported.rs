@@ -230,9 +230,14 @@ pub fn in_select(select: &Select) -> Result<()> {
     for item in &select.projection {
         if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
             && let Some(replaced) = &options.opt_replace
-            && replaced.items.iter().any(|it| it.column_name.value.contains(char::is_uppercase))
+            && replaced.items.iter().any(|it| {
+                it.column_name.quote_style.is_none() && it.column_name.value.contains(char::is_uppercase)
+            })
         {
-            return Err(Error::user("unsupported", "write the names in REPLACE in lower case"));
+            return Err(Error::user(
+                "unsupported",
+                "write the names in REPLACE in lower case, or in double quotes",
+            ));
         }
     }
     Ok(())

@@ -59,6 +59,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
             }
             AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
                 becomes.name = target(name, snapshot)?;
+                snapshot.latest_access().require_no_new_readers(&table.name, &becomes.name)?;
             }
             _ => return Err(unsupported(FORM)),
         }
