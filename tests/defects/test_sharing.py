@@ -1035,13 +1035,13 @@ def test_a_mask_that_names_no_column_is_refused_and_shows_nothing(up):
     for star, rest in [
         ("* REPLACE (0 AS salry)", "staff"),
         ("* REPLACE (0 AS bonus)", "staff"),
-        ("s.* REPLACE (0 AS budget)", "staff s JOIN teams USING (id)"),
+        ("s.* REPLACE (0 AS budget)", "staff s, teams"),
         ("* REPLACE (0 AS salary)", "(SELECT id, salary AS pay FROM staff)"),
     ]:
         assert "unknown_column" in ask(cluster, f"SELECT {star} FROM {rest}")
     for sql in [
         'SELECT * REPLACE (0 AS "Bonus", id AS salary) FROM staff',
-        "SELECT * REPLACE (0 AS budget, 1 AS salary) FROM staff JOIN teams USING (id)",
+        "SELECT * REPLACE (0 AS budget, 1 AS salary) FROM staff, (SELECT budget FROM teams)",
         "SELECT t.* REPLACE (salary AS budget), s.id + 1 FROM (staff s JOIN teams t ON s.id = t.id)",
         "SELECT j.* REPLACE (0 AS budget) FROM (teams CROSS JOIN (SELECT 2 AS two) x) j",
         "WITH c (a, b) AS (SELECT * FROM teams) SELECT * REPLACE (0 AS b) FROM c UNION ALL SELECT * REPLACE (1 AS y) FROM (VALUES (1, 2)) v (x, y)",
@@ -1075,4 +1075,4 @@ def test_a_name_with_capitals_escapes_neither_a_revoke_nor_a_limit_that_was_writ
     token = cluster.issue("Ada")
     eventually(lambda: ask(cluster, "SELECT 1", token) == [[1]])
     cluster.sql("ALTER USER Ada SET max_queries = 0")
-    assert "shut out" in ask(cluster, "SELECT 1", token)
+    assert "too_many_queries" in ask(cluster, "SELECT 1", token)

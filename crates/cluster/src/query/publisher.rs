@@ -343,6 +343,8 @@ impl Publisher {
             Ok(Ending::Stopped) => self.next.state = State::Stopped,
             Err(error) => (self.next.state, self.next.error) = (State::Failed, Some(error)),
         }
+        // It has a copy of the totals, which a client that does not read would keep.
+        *self.refocus.lock() = None;
         self.publish();
     }
 
