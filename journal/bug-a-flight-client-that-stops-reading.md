@@ -11,6 +11,6 @@ A coordinator that is stopping closes a connection 30 s after its last stream ha
 
 **Test.** `test_a_flight_client_that_stops_reading_*` in `tests/defects/test_memory.py`.
 
-**Cost.** Each byte of a reply is copied once more. A Flight client that pauses for 30 s in the middle of an answer gets an error, as the others do.
+**Cost.** Each byte of a streamed reply is copied once more. A Flight client that pauses for 30 s in the middle of an answer gets an error, as the others do.
 
 **Who tried to break it.** Nobody yet.

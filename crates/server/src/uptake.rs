@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::{Instant, sleep_until};
 
@@ -42,11 +42,13 @@ pub async fn while_taken(stream: impl Future, patience: Duration) {
 pub struct InPieces {
     body: axum::body::Body,
     rest: Bytes,
+    /// If not, it is the likes of the console's page, which all its readers share.
+    is_streamed: bool,
 }
 
 impl InPieces {
     pub fn of(body: axum::body::Body) -> Self {
-        Self { body, rest: Bytes::new() }
+        Self { is_streamed: body.size_hint().exact().is_none(), body, rest: Bytes::new() }
     }
 }
 
@@ -71,9 +73,10 @@ impl Body for InPieces {
                 None => return Poll::Ready(None),
             }
         }
+        let bytes = self.rest.len().min(PIECE_BYTES);
+        let piece = self.rest.split_to(bytes);
         // A slice would keep the whole.
-        let piece = Bytes::copy_from_slice(&self.rest[..self.rest.len().min(PIECE_BYTES)]);
-        self.rest.advance(piece.len());
+        let piece = if self.is_streamed { Bytes::copy_from_slice(&piece) } else { piece };
         note(Some(Instant::now()));
         Poll::Ready(Some(Ok(Frame::data(piece))))
     }

@@ -65,7 +65,8 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Stream
             return;
         }
         self.running.send_modify(|count| *count.get_or_insert(0) += 1);
-        let running = self.running.clone();
+        // Each future around it would otherwise have room for a copy.
+        let (stream, running) = (Box::pin(stream), self.running.clone());
         tokio::spawn(async move {
             // A stream that panics has ended too.
             _ = AssertUnwindSafe(while_taken(stream, DEAF)).catch_unwind().await;
