@@ -1,4 +1,4 @@
-# Two counts of distinct values did not spill
+# Two counts of distinct values did not spill (in part open)
 
 **How it showed.** `SELECT COUNT(DISTINCT s), COUNT(DISTINCT h)` of 1.5 million rows ended with `out_of_memory` at `--exact-memory=32`, with estimates or without.
 The count of `s` alone takes under a second.
@@ -10,7 +10,7 @@ The count of `s` alone takes under a second.
 **Fix.** An attempt that follows a shortage gives each such expression a grouping set of its own (`physical/tallies.rs`). Counts, sums, averages, extremes, `BOOL_AND` and `BOOL_OR` may stand beside them.
 Beside any other aggregate, such as `MEDIAN`, or under `ROLLUP`, they are still held whole.
 
-**Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`.
+**Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`. `test_a_count_of_distinct_values_spills_beside_a_median` there is expected to fail.
 
 **Cost.** None for a query that fits at its first attempt. A later one groups each row once for each distinct expression.
 

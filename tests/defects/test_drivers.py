@@ -256,3 +256,17 @@ def test_a_cursor_whose_fetch_has_failed_gives_no_more_rows(up):
         with pytest.raises(psycopg.errors.InvalidSqlStatementName):
             db.execute("FETCH ALL FROM c")
         assert len(db.execute("FETCH ALL FROM other").fetchall()) == 6000
+
+
+def test_texts_may_be_filtered_and_computed_with_around_a_subquerys_bounds(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 'Name ' || i % 5 AS s, i % 1000 AS v FROM range(3000) r(i)")
+    groups = "FROM (SELECT s, AVG(v) AS m FROM t GROUP BY 1) AS dataset"
+    tests = ["s = 'Name 1'", "s IN ('Name 1', 'Name 2')", "lower(s) LIKE '%1'", "s BETWEEN 'Name 2' AND 'Name 3'"]
+    with postgres(cluster, cluster.token) as db:
+        for sql in [
+            f"SELECT upper(s), s || 'x', lag(s) OVER (ORDER BY s), m_low {groups}",
+            f"SELECT left(s, 6), MAX(m_low) {groups} GROUP BY 1",
+            *(f"SELECT s, m_low {groups} WHERE {test}" for test in tests),
+        ]:
+            assert sorted(db.execute(sql).fetchall()) == sorted(cluster.duckdb.execute(sql.replace("m_low", "m")).fetchall()), sql

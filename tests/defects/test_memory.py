@@ -200,3 +200,10 @@ def test_many_queries_with_long_keys_keep_a_coordinator_within_its_memory(start)
     queries = [Query(cluster, "SELECT s, SUM(id) FROM t GROUP BY 1", max_rows=100) for _ in range(40)]
     eventually(lambda: cluster.peak["coordinator-0"] > 512 or all(query.ended.is_set() for query in queries), 120)
     assert cluster.peak["coordinator-0"] <= 512
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_count_of_distinct_values_spills_beside_a_median(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
+    cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
+    cluster.check("SELECT COUNT(DISTINCT s), MEDIAN(a) FILTER (WHERE id < 100) FROM t", seconds=300)

@@ -247,7 +247,7 @@ pub fn widely_known_columns(schema: &Schema) -> SchemaRef {
     Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()).into()
 }
 
-fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+pub fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
     let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| match field.data_type() {
         kind if kind == array.data_type() => Ok(array.clone()),
         kind => Ok(cast(&checked(array)?, kind)?),

@@ -10,7 +10,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
@@ -29,6 +29,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
 
 use crate::text;
+use crate::whole::{cast_all, widely_known_columns};
 
 const TABLE: &str = "ballpark_estimates";
 /// Each is planned to see whether it is the one.
@@ -137,34 +138,37 @@ impl Wrapper {
 #[derive(Debug)]
 struct Subquery {
     rows: RecordBatch,
+    /// What the wrapper was planned over, in which texts are not views.
+    schema: SchemaRef,
     batch_rows: usize,
 }
 
 impl PartitionStream for Subquery {
     fn schema(&self) -> &SchemaRef {
-        self.rows.schema_ref()
+        &self.schema
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let pieces = checked_pieces(self.rows.clone(), self.batch_rows).map(|piece| by_itself(&piece?));
+        let (pieces, schema) = (checked_pieces(self.rows.clone(), self.batch_rows), self.schema.clone());
+        let pieces = pieces.map(move |piece| by_itself(&piece?, schema.clone()));
         let pieces = futures::stream::iter(pieces);
-        Box::pin(RecordBatchStreamAdapter::new(self.rows.schema(), pieces.err_into()))
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), pieces.err_into()))
     }
 }
 
 /// DataFusion takes a slice to be as large as all that it was cut from.
-fn by_itself(piece: &RecordBatch) -> Result<RecordBatch> {
+fn by_itself(piece: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
     let copies =
         take_arrays(piece.columns(), &UInt32Array::from_iter_values(0..piece.num_rows() as u32), None)?;
-    let options = RecordBatchOptions::new().with_row_count(Some(piece.num_rows()));
-    let columns = copies.iter().map(ballpark_memory::compact).collect();
-    Ok(RecordBatch::try_new_with_options(piece.schema(), columns, &options)?)
+    cast_all(schema, &copies, piece.num_rows())
 }
 
 /// It may compute for long, so it must be given to the coordinator to run.
 pub async fn run(plan: ExactPlan, rows: RecordBatch, room: Room) -> Result<RecordBatch> {
     let batch_rows = (BATCH_BYTES / plan.row_bytes.max(1)).clamp(1, 8192);
-    let table = StreamingTable::try_new(rows.schema(), vec![Arc::new(Subquery { rows, batch_rows })])?;
+    let schema = widely_known_columns(rows.schema_ref());
+    let table =
+        StreamingTable::try_new(schema.clone(), vec![Arc::new(Subquery { rows, schema, batch_rows })])?;
     let source = provider_as_source(Arc::new(table));
     let logical = plan.logical.clone().transform_up_with_subqueries(|node| match node {
         LogicalPlan::TableScan(mut scan) => {
