@@ -13,4 +13,4 @@
 **Cost.** One more request between coordinators. A stranger's cancel costs one call to each, and counts as a stranger's connection meanwhile.
 It is not repeated for a coordinator that cannot be reached, since it might then hit a later statement.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cancelled by way of each of three coordinators, with a wrong secret, with a third paused, and in a flood of strangers' cancels. Only the right query ended. But if the connection's own coordinator is paused for over a second, the cancel can arrive late and end the next statement.

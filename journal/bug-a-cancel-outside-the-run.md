@@ -13,4 +13,4 @@ A `COMMIT` does not, nor does the first piece of a reply, since a change may hav
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cancelled some 200 inserts and reads at random moments. Each insert was stored exactly if it was acknowledged, and no answer came short without an error. But after psycopg's `executemany`, a cancel on the idle connection failed the next statement.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a file needs `--delimiter`, even where the old guess was right.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 20 files with stray signs, quotes and line ends. None was cut wrongly. One that used to load, with a bar in each row's text, now needs `--delimiter`.

@@ -15,4 +15,4 @@ judged by `--exact-memory`, which overcounts it, but by the node's limit.
 
 **Cost.** One side of such a join must fit in a node's memory, about twice. Otherwise the query ends with `out_of_memory`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared 35 such joins with DuckDB, some over inputs that spill, and some 300 joins with an equality and 150 sorts, groupings and windows at an `--exact-memory` of 4 or 8 MiB. None that was answered was wrong, though at 4 MiB many joins of wide rows were refused. A side larger than a node's memory ended with `out_of_memory`, and the nodes lived.

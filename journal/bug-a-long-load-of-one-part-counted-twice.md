@@ -14,4 +14,4 @@ the limit only with the last, or the command run from another folder.
 **Cost.** Parts that an earlier release has staged are not resumed: the load begins again, and that table can be dropped.
 Two pipes of over 8 GiB into one table at once are now taken for one command, and one or both are refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it repeated long loads of one file from other folders, through a pipe and with `--replace`, with no interruption. The counts were right. Of two equal commands at once, one was refused, and added nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** One pass over such a column.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded 16 mixed columns of objects. Each number among times was refused, and times among missing values were stored.

@@ -17,4 +17,4 @@ compares processor time, and so does not depend on the machine's speed. The clus
 **Cost.** An attempt that has once been in such a crowd keeps its lower weight until it ends, since a thread cannot take back its niceness. On cores that something
 else fills, it is then up to seven times slower. On a worker of one or two cores the weight falls only by 2.4, since that starts nicer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran a short query beside 14 long ones. It took no longer than alone. Only their threads went to 19, they ended at once when cancelled, and no such thread was left.

@@ -12,4 +12,4 @@
 
 **Cost.** It has `--exact-memory`, which on a small coordinator is less than 256 MiB, and a LIMIT no longer spares it a whole sort.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran sorts, groupings and windows around 150,000 long texts on a coordinator of 512 MiB. None was wrong. Two distinct counts there, which had been answered, now end with `out_of_memory`. Filters on a text column, and many functions of one, failed there both before and after this fix.

@@ -17,4 +17,4 @@ The limit follows the coordinator's memory, and a large plan asks whether that m
 **Cost.** A long list over many branches rules out none of their segments. A coordinator of under 4 GiB refuses plans of over one term for each 4 KiB, or 205,000, as `too_large`.
 A statement of over 128 KiB has no first line until it is planned.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent some 50 large statements. None of 29 that were also sent to the earlier build was newly `too_large`. But `CORR` of a list of 150,000 values still aborted the coordinator. And a long list that stays above a union no longer guarded the division or cast after it, so that query failed.

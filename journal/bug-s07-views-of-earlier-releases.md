@@ -19,4 +19,4 @@ The first of these used to ask that such a view go on lending a closed table, wh
 `CREATE OR REPLACE VIEW`. The error says so, and a restore names those views. Loaders' views that `490106c` stored go on lending after an upgrade, since it recorded their authors.
 Format: an admin's view begins with a comment, and `backup.json` has one more list. Earlier releases read both. The first new table, view or grant after an upgrade costs one entry for each older view.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it upgraded clusters of `255d56e` and `490106c`, restored their backups, and opened and closed tables afterwards. No planted view, nor one over it, lent the closed table. Chains of views on open tables went on lending.

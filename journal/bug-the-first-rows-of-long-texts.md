@@ -12,4 +12,4 @@
 
 **Cost.** None for a query that fits at its first attempt.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared random orders, limits and offsets over texts with DuckDB, after a shortage. None was wrong.

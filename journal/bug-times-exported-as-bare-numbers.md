@@ -13,4 +13,4 @@ The same tester saw that `->>` keeps `10.50` where DuckDB gives `10.5`. That is 
 
 **Cost.** A difference of times must be exported as a number or as text.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it read exports with DuckDB: seconds, also in the year 9999 and with no rows, came as times. A difference of times was refused.

@@ -14,4 +14,4 @@ Beside any other aggregate, such as `MEDIAN`, or under `ROLLUP`, they are still 
 
 **Cost.** None for a query that fits at its first attempt. A later one groups each row once for each distinct expression.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared random mixes of distinct, plain and filtered aggregates with DuckDB, after a shortage, with NULLs, NaN and negative zero. None was wrong or failed.

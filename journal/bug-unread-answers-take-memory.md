@@ -15,4 +15,4 @@ The same holds for a user with a sixteenth of that, where all users together hav
 
 **Cost.** Such a user gets `overloaded` until they read or close. So can one whose many large answers are on their way over a slow network at once. The kernel's own buffers are not counted.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it read answers of 12 MB over HTTP, PostgreSQL, cursors, Flight and exports, in turn and twelve at once, and left some half read. None was refused, so nothing stayed counted. But twelve prompt readers of estimates took a coordinator of 512 MiB to 652 MiB, as they had before.
