@@ -87,30 +87,54 @@ def test_a_cancel_between_the_messages_of_a_statement_is_not_forgotten(up):
         db.close()
 
 
-def test_a_cancel_that_reaches_another_coordinator_is_passed_on(up):
-    cluster = up("--workers 1 --coordinators 2")
-    here, there = (("127.0.0.1", urlparse(url).port) for url in cluster.urls)
+class Wire:
+    """A PostgreSQL client of the first coordinator, whose cancels go to the second."""
 
-    def send(kind, body):
-        client.sendall(kind + struct.pack("!i", len(body) + 4) + body)
+    def __init__(self, cluster):
+        here, self.there = (("127.0.0.1", urlparse(url).port) for url in cluster.urls)
+        self.socket = socket.create_connection(here, timeout=30)
+        self.replies = self.socket.makefile("rb")
+        self.send(b"", struct.pack("!i", 3 << 16) + b"user\0u\0\0")
+        self.send(b"p", cluster.token.encode() + b"\0")
+        self.key = self.receive(b"K")
 
-    def receive(kind):
+    def send(self, kind, body):
+        self.socket.sendall(kind + struct.pack("!i", len(body) + 4) + body)
+
+    def receive(self, *kinds):
         while True:
-            its, length = struct.unpack("!ci", replies.read(5))
-            body = replies.read(length - 4)
-            if its == kind:
+            kind, length = struct.unpack("!ci", self.replies.read(5))
+            body = self.replies.read(length - 4)
+            if kind in kinds:
                 return body
 
-    with socket.create_connection(here, timeout=30) as client, client.makefile("rb") as replies:
-        send(b"", struct.pack("!i", 3 << 16) + b"user\0u\0\0")
-        send(b"p", cluster.token.encode() + b"\0")
-        key = receive(b"K")
-        send(b"Q", ENDLESS.encode() + b"\0")
-        eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
-        with socket.create_connection(there) as other:
-            other.sendall(struct.pack("!ii", 8 + len(key), 80877102) + key)
-        eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 20)
-        assert b"C57014" in receive(b"E")
+    def cancel(self):
+        with socket.create_connection(self.there, timeout=60) as other:
+            other.sendall(struct.pack("!ii", 8 + len(self.key), 80877102) + self.key)
+            other.recv(1)
+
+
+def test_a_cancel_that_reaches_another_coordinator_is_passed_on(up):
+    cluster = up("--workers 1 --coordinators 2")
+    wire = Wire(cluster)
+    wire.send(b"Q", ENDLESS.encode() + b"\0")
+    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
+    wire.cancel()
+    eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 20)
+    assert b"C57014" in wire.receive(b"E")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError)
+def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_spares_the_next_statement(up):
+    cluster = up("--workers 1 --coordinators 2")
+    wire = Wire(cluster)
+    for _ in range(3):
+        cluster.http("GET", "/v1/status", url=cluster.urls[1])
+        cluster.pause("coordinator-0")
+        wire.cancel()
+        wire.send(b"Q", b"SELECT 1\0")
+        cluster.resume("coordinator-0")
+        assert b"C57014" not in wire.receive(b"E", b"C")
 
 
 def test_rare_spellings_mean_what_they_do_in_duckdb(up):
