@@ -13,4 +13,5 @@ A subquery's `OVER w` had the outer query's window. And the embedded cluster cal
 
 **Cost.** A plan does not show whether a name had its table. So a right one is refused too, if the same name stands bare in another subquery of the statement.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried named windows and names in subqueries, and found no wrong answer that is new. The cost showed in three written
+queries, and about once in 1,000 random ones with clashing names. Files were not tried.

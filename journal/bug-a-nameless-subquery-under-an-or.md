@@ -13,4 +13,5 @@ was not applied to a DISTINCT.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared four such subqueries under an `OR` with DuckDB, and they agreed. In the select list, a correlated `IN` with
+`DISTINCT` still fails as unsupported.

@@ -13,4 +13,5 @@ again 5 s later. A script with such a budget shows just that. That it is what ha
 
 **Cost.** Its queries read the tables for that long, even if the budget has grown for good. A new leader forgets the pauses.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it made a real cluster's budget waver by loading and dropping a table. The projection came back in 9 s after its first
+eviction, and in 306 s after its second. All 346 answers meanwhile were DuckDB's.

@@ -16,4 +16,5 @@ read nothing for a while was sent its whole backlog of rounds in an outage too.
 **What is left.** A pause can still fall in the microseconds between that look and the write to the socket. No check can rule that out, since a process cannot look and write in one step, and to the client
 it is the same as a line that the network has delayed. `test_a_coordinator_that_wakes_*` in tests/defects/test_remnants.py may therefore still fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it had clients of a plain and of a nested query read late, while a worker with the only copies was paused or killed, with
+and without a pause of the coordinator. In 12 such outages nothing narrowed, no line was over 0.6 s after the last, and each answer was DuckDB's.

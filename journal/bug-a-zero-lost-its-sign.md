@@ -13,4 +13,5 @@
 
 **Cost.** An exact-only grouping keeps one more number for each key that is a float. Where rows have both zeros, DuckDB gives the one that it met first, and either may be given here.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 30 queries with DuckDB: groupings and grouping sets of floats, subqueries, picks, windows and the sign
+of their zeros. All that were answered agreed, and none was newly refused.

@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 900 random comparisons with `ALL` and `ANY` with DuckDB, over numbers, texts and times, with NULLs, NaN,
+both zeros, duplicates and no rows. All agreed. About as many more were refused, as they had been before.

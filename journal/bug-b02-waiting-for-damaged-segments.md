@@ -13,4 +13,5 @@ each further attempt. The query gives up its turn between those, and ends when a
 
 **Cost.** One more call to each holder after such a failure.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran six kinds of query over a table whose every copy was damaged, and each came to say `waiting`. But as first
+written, the oldest five took all the turns with their attempts. Later ones said `running`, and an exact-only query of a sound table had no answer in 50 s.

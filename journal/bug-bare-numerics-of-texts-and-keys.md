@@ -13,4 +13,5 @@
 
 **Cost.** A column of texts is refused there even if none has over three places. A key keeps just the places that it was grouped by.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it grouped and ordered by such roundings and divisions, and had DuckDB's answers. A division by a stored text of whole
+numbers is refused, as the cost says.

@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 30 queries with `WITH RECURSIVE` or `GROUP BY ALL` with DuckDB, and all that were answered agreed.
+`GROUP BY ALL` with only a subquery to group by is newly refused, and so is one whose subquery groups by a constant.

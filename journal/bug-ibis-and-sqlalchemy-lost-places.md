@@ -13,4 +13,5 @@ spell them, where the operand is a float, a finer decimal or a text. `ROUND(x::N
 
 **Cost.** Ibis cannot round floats to one or two places, but for `(x * 100).round() / 100`. In SQLAlchemy such a divisor needs `cast(b, Double)`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran 22 expressions through Ibis and SQLAlchemy, before and after. The cost is as stated, and takes in means of
+integers and decimals: `t.id.mean().round(1)` and `func.sum(m) / func.avg(id)` are refused. Divisions by a count, a sum of integers or a decimal are answered.

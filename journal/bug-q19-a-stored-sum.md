@@ -12,4 +12,5 @@
 
 **Cost.** No format changes. Nothing tells what the columns of earlier releases were made from, so they stay the DECIMAL(38, 0) that `DESCRIBE` calls them. A `CREATE TABLE AS` with such a column has its names resolved twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it copied, inserted into, updated and altered tables of stored sums, and divided, joined, united and grouped them. Every
+answer was DuckDB's.

@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared intervals times a `FLOOR`, and `'epoch'`, with DuckDB, and they agreed. Superset's two patterns were read rightly, and other patterns or mismatched texts were refused.

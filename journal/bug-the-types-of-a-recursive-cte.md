@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 20 recursive CTEs of dates, texts, decimals and sums with DuckDB, and random ones whose turns change
+their type. All that were answered agreed, and none was newly refused.

@@ -12,4 +12,4 @@
 
 **Cost.** A column that is named `isnull` needs quotes, as in both of those.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared `ISNULL` in lists, conditions and quotes, tuples with `OR`, and signs before powers with DuckDB. All agreed.

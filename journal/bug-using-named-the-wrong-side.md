@@ -14,4 +14,6 @@ EXCEPT and INTERSECT compare by position.
 
 **Cost.** Beside a NATURAL JOIN any name may be merged, so some that are not are refused too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 40 joins by `USING` and `NATURAL`, and random ones, with DuckDB and with the build before. No answer had
+become wrong. Newly refused were `SUM(y) AS y .. HAVING SUM(y)` beside a `NATURAL JOIN`, and a `*` with `EXCLUDE` or over a semi or an anti join, where a CTE joins the same
+tables by `USING`.
