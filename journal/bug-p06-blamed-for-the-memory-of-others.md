@@ -21,4 +21,7 @@ full of queries with estimates at every attempt for ten minutes fails.
 **Who tried to break it.** A second engineer, who did not write it, had ten users ask eight queries that each fit alone on workers of 512 MiB. All 42 were right, though 168 attempts made way. With workers killed and paused on three busy cores none failed either, but 6 of 21 were still waiting after 130 s. A greedy query was refused in 4 s beside small ones, in 15 s beside two like it, and in 61 s beside queries with estimates.
 
 Another twice began 20 queries of four shapes on three such workers, and killed or paused those for 30 s. All had ended within 50 s of the last fault, so no hang was seen.
-39 were exact. One, a self-join on a text that takes from 1 s to 14 s alone, ended with `out_of_memory` in a sort. That has no test, and its cause was not looked for.
+39 were exact. One, a self-join on a text that takes from 1 s to 14 s alone, ended with `out_of_memory` in a sort. [A cause of that is mended](bug-p06-a-sort-charged-many-times.md).
+
+A third began 20 such queries twice more, on three cores, with 30 s of kills and pauses. All 40 were exact, and the last ended 64 s and 59 s after the last fault. One after another, with no fault, they would have taken
+some 100 s and 70 s. So they wait for cores, and not because of the faults. There is no test of that, since there is nothing in it to fail.

@@ -68,6 +68,8 @@ const BATCH_BYTES: usize = 4 << 20;
 const BATCHES_IN_MEMORY: usize = 512;
 /// A batch has at least one row, so a node must be able to hold this many of the widest.
 const ROWS_IN_MEMORY: usize = 64;
+/// What a sort takes at once if a batch has one row. What it counts for that grows with its square.
+const RUN_BYTES_FOR_ONE_ROW: usize = 16 << 10;
 
 /// An operator that merges what it has spilled must hold several batches, and may be left little room by the others.
 const FRUGAL_BATCHES: usize = 4;
@@ -127,6 +129,10 @@ impl Setting {
         // A file for each batch that a repartition spills. With two files open, its reader can wait at the end of the
         // first for a batch that is in the second, and the writers wait for the reader.
         config.options_mut().set("datafusion.execution.max_spill_file_size_bytes", "1")?;
+        // A sort cuts a run of so many bytes into batches, and counts all the run's texts once for each. That must stay within
+        // what any operator is granted, however few rows a batch has.
+        let run_bytes = &mut config.options_mut().execution.sort_in_place_threshold_bytes;
+        *run_bytes = (RUN_BYTES_FOR_ONE_ROW * batch_rows.max(1).isqrt()).min(*run_bytes);
         // An array is far quicker than a hash table, however few of its places are used, while it fits in a cache.
         config.options_mut().execution.perfect_hash_join_small_build_threshold = 1 << 19;
         config.options_mut().execution.perfect_hash_join_min_key_density = 0.02;
