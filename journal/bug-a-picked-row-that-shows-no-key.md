@@ -1,7 +1,7 @@
 # A picked row that shows no key had the interval of another group
 
 **How it showed.** `SELECT AVG(price) FROM t GROUP BY lane ORDER BY COUNT(*) DESC LIMIT 1`, on 20 lanes that are about as busy, missed in 28 runs of 30, stops included.
-So did a pick by a rank, or by `= (SELECT MAX ..)`, and an answer whose keys many groups share, such as `lane % 2`.
+So did a pick by a rank, by `= (SELECT MAX ..)` or by a `HAVING` that few pass, and an answer whose keys many groups share, such as `lane % 2`.
 
 **Found by.** The random queries, five of which covered 38% to 58%. Two had been put down to their checker, which pairs rows by their keys, and three had not been looked at.
 All five were such picks: an `ORDER BY` and a `LIMIT` over rows that their plain columns do not tell apart. On other tables of their sizes, three fell short again.
@@ -10,7 +10,7 @@ All five were such picks: an `ORDER BY` and a `LIMIT` over rows that their plain
 whichever group wins, and the interval of the one that leads for now says nothing of that.
 
 **Fix.** Such a row has no bounds, a notice says why, and the query does not stop on it (`plan/finish/identity.rs`). It goes by the values that have been met, so a name that is
-shown in the place of an id does as well. An outer query is run once more, with every row let in, to see what the others would look like.
+shown in the place of an id does as well. A row that a test has let in keeps its bounds once it has passed clearly. An outer query is run once more, with every row let in, to see what the others would look like.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_a_picked_row_*`, two.
 

@@ -20,6 +20,8 @@ Runs to exact [are in the background again](bug-k03-runs-to-exact-went-first.md)
 **Not fixed.** Other programs can still starve a coordinator. It cannot raise its own priority without privileges, and a first line needs a snapshot and a plan:
 [cheaper ones were sought](the-first-line.md) in vain. The late gaps on separate machines came mostly just after a restart, and were not repeated there.
 
+Priority is all that is lacking. Beside 32 spinning programs on two cores, 171 to 197 of 200 first lines were late in each of three bursts. With those programs at nice 10, or at 19, none was in six.
+
 **Test.** `test_K05_*` in `tests/defects/test_overload.py`. The one with other programs is expected to fail.
 
 **Cost.** A waiting stream has two fifths more lines. On two cores, a worker gets a third of the share of any other busy program.

@@ -14,6 +14,8 @@
 
 **What is left.** At `1b2a36c`, on six crowded cores, that run of `rush` dropped no projection, but **still failed `usable_in_time`**, with a p99 of 20 s. Its first build took some four minutes behind the analysts,
 and 916 of the 928 waits over 5 s began in the first five. From then on the median was 0.2 to 0.4 s.
+On two cores, a build of 4 million rows took 5.5 s alone and 23 s behind twelve analysts who left no time free. So it gets about a quarter of the cores, and nothing is stuck. To give it more is to take that
+from analysts who are already late, and that has not been tried. No cheap test can show it: what fails is a p99 over thousands of queries, on tables that take minutes to lay out, and only `rush` has those.
 
 At `db6cedf` that run passed, but a projection of two columns was made, and dropped 1 to 3 s later, 11 times in 160 s. Each time costs a small build and two entries in the catalog.
 [That is mended](bug-a-projection-made-again-and-again.md).

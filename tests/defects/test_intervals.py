@@ -864,6 +864,8 @@ BUSIEST = {
     "nested": "SELECT mean / SUM(n) OVER () * 1e6 FROM lanes ORDER BY n DESC, lane LIMIT 1",
     "rank": "SELECT mean FROM (SELECT mean, ROW_NUMBER() OVER (ORDER BY n DESC, lane) AS place FROM lanes) WHERE place = 1",
     "greatest": "SELECT mean FROM lanes WHERE n = (SELECT MAX(n) FROM lanes)",
+    "no_less": "SELECT mean FROM lanes WHERE n >= (SELECT MAX(n) FROM lanes)",
+    "having": "SELECT AVG(price) FROM t GROUP BY lane HAVING COUNT(*) >= {most}",
 }
 
 
@@ -873,12 +875,13 @@ def test_a_picked_row_that_shows_no_key_has_no_interval_of_another_group(up, sha
     cluster = up(SMALL)
     cluster.load("t", f"SELECT (hash(i) % 20)::INT AS lane, 100 + 50 * lane + {uniform(1)} AS price {ROWS}")
     lanes = "WITH lanes AS (SELECT lane, COUNT(*) AS n, AVG(price) AS mean FROM t GROUP BY lane) "
-    sql = lanes * ("lanes" in BUSIEST[shape]) + BUSIEST[shape]
+    ((most,),) = cluster.duckdb.execute(lanes + "SELECT MAX(n) FROM lanes").fetchall()
+    sql = lanes * ("lanes" in BUSIEST[shape]) + BUSIEST[shape].format(most=most)
     ((*keys, truth),) = cluster.duckdb.execute(sql).fetchall()
     updates = ask(cluster, sql, 20, max_step=0.1) + ask(cluster, sql, 10, stop, until=0.05, max_step=0.1)
     cells = [update["rows"][0][-1] for update in updates if update["rows"][0][:-1] == keys]
     assert updates and sum(not holds(cell, truth) for cell in cells) <= 4
-    assert all("Select every key" in update["notice"] for update in updates)
+    assert all("Select every key" in update["notice"] for update in updates if update["rows"][0][-1]["low"] is None)
     cluster.check(sql)
 
 

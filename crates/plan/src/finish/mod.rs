@@ -272,7 +272,10 @@ impl Finish {
             confidences[..unnamed].copy_from_slice(&theirs);
         }
 
-        let ambiguous = self.ambiguous(&view, &rows, &passing, count)?;
+        let ambiguous = {
+            let is_doubted = confidences.iter().map(|it| identity::is_doubted(it.of_means, confidence));
+            self.ambiguous(&view, (&rows, is_doubted.collect()), &passing, count)?
+        };
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
@@ -319,20 +322,29 @@ impl Finish {
         })
     }
 
-    /// For each of `rows`, whether it may be taken for another of the `passing` groups, of which so many are `returned`.
-    fn ambiguous(&self, view: &View, rows: &[u32], passing: &[u32], returned: usize) -> Result<Vec<bool>> {
-        let is_picked = !self.order.is_empty() && (self.skip > 0 || self.fetch == Some(returned));
-        if self.keys == 0 || !is_picked {
+    /// For each of `rows`, whether it may be taken for another group. So many of those that are `passing` are `returned`.
+    fn ambiguous(
+        &self,
+        view: &View,
+        (rows, is_doubted): (&[u32], Vec<bool>),
+        passing: &[u32],
+        returned: usize,
+    ) -> Result<Vec<bool>> {
+        let is_contest = !self.order.is_empty() && (self.skip > 0 || self.fetch == Some(returned));
+        let may_go = is_doubted.into_iter().map(|it| is_contest || it && self.having.is_some()).collect_vec();
+        if self.keys == 0 || !may_go.contains(&true) {
             return Ok(vec![false; rows.len()]);
         }
+        let all = Vec::from_iter(0..view.groups.measures[0].len() as u32);
         let shown = |groups: &[u32]| -> Result<Vec<ArrayRef>> {
             let keys = self.outputs.iter().filter(|output| matches!(output, Output::Certain(_)));
             let keys = keys.map(Output::scalar).filter(|key| !key.columns().is_empty());
             keys.map(|key| view.evaluate(key, groups)).collect()
         };
         // A key's expression may fail for a group that is not returned, and so is no reason for the query to.
-        let candidates = shown(&identity::some_of(passing)).unwrap_or_default();
-        identity::ambiguous((&shown(rows)?, rows.len()), &candidates, returned)
+        let candidates =
+            shown(&identity::some_of(if is_contest { passing } else { &all })).unwrap_or_default();
+        identity::ambiguous((&shown(rows)?, may_go), &candidates, returned)
     }
 
     /// Those of `rows` that OFFSET and LIMIT leave.

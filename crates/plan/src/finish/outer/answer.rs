@@ -10,9 +10,9 @@ use ballpark_estimate::Width;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::{Itertools, izip};
 
-use super::Context;
 use super::column::{Doubt, Estimated, Kind, floats};
 use super::relation::{Key, Pick, Relation, first};
+use super::{Context, Picking};
 use crate::finish::delta::{Cell, Presence};
 use crate::finish::{Unmatched, identity, worse};
 use crate::online::{Planned, obstacle};
@@ -59,7 +59,7 @@ impl Context {
         let largest = relation.largest(asked.largest.count())?;
         let rows = (0..shown).chain(largest.iter().map(|&row| row as usize)).collect_vec();
         let confidences = rows.iter().map(|&row| confidence(&relation, row)).collect_vec();
-        let ambiguous = ambiguous(&relation, &rows, plan, estimated)?;
+        let ambiguous = ambiguous(&relation, (&rows, &confidences), plan, estimated)?;
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
         // For each of the largest rows, once it has a cell that counts.
@@ -132,13 +132,18 @@ impl Context {
 /// For each of these rows of what `plan` has given, whether it may be taken for one that has lost its place to it.
 fn ambiguous(
     relation: &Relation,
-    rows: &[usize],
+    (rows, confidences): (&[usize], &[f64]),
     plan: &LogicalPlan,
     estimated: &[bool],
 ) -> Planned<Vec<bool>> {
     let (context, none) = (&relation.context, vec![false; rows.len()]);
     let is_shown = |key: &Key| key.column.is_some_and(|at| !estimated[at]);
-    if !context.has_contest.get() || relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown)) {
+    let may_go = |&confidence: &f64| match context.picking.get() {
+        Picking::Test => identity::is_doubted(confidence, context.confidence),
+        picking => picking == Picking::Contest,
+    };
+    let may_go = confidences.iter().map(may_go).collect_vec();
+    if !may_go.contains(&true) || relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown)) {
         return Ok(none);
     }
     context.admits_all.set(true);
@@ -154,7 +159,7 @@ fn ambiguous(
     };
     let ours = keys(relation, rows.iter().map(|&row| row as u32).collect())?;
     let theirs = keys(&candidates, identity::some_of(first(candidates.rows()).values()).into())?;
-    Ok(identity::ambiguous((&ours, rows.len()), &theirs, relation.rows())?)
+    Ok(identity::ambiguous((&ours, may_go), &theirs, relation.rows())?)
 }
 
 /// That a row needs for its intervals to hold as often as was asked, however it was picked.

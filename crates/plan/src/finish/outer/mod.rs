@@ -65,10 +65,17 @@ pub struct Context {
     is_rehearsal: bool,
     stop: Box<dyn Fn() -> Result<()>>,
     names: Cell<u64>,
-    /// Whether a LIMIT or a rank has let some rows in where others may belong.
-    has_contest: Cell<bool>,
+    /// How some rows have been let in where others may belong.
+    picking: Cell<Picking>,
     /// All rows are let in instead, to see what those others would look like.
     admits_all: Cell<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Picking {
+    None,
+    Test,
+    Contest,
 }
 
 impl Context {
@@ -83,9 +90,9 @@ impl Context {
             Found::Exact(_) => u32::MAX,
         };
         let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
-        let (stop, names, has_contest, admits_all) =
-            (Box::new(stop), Cell::new(0), false.into(), false.into());
-        Self { blocks, tables, confidence, is_rehearsal: false, stop, names, has_contest, admits_all }
+        let (stop, names, picking, admits_all) =
+            (Box::new(stop), Cell::new(0), Picking::None.into(), false.into());
+        Self { blocks, tables, confidence, is_rehearsal: false, stop, names, picking, admits_all }
     }
 
     /// For a set of groups, unlike any other's.
@@ -93,10 +100,9 @@ impl Context {
         self.names.replace(self.names.get() + 1)
     }
 
-    /// Notes that rows vie for a fixed number of places. Returns whether all are to have one.
-    fn note_contest(&self) -> bool {
-        self.has_contest.set(true);
-        self.admits_all.get()
+    /// Notes that estimates have let rows in. In a contest they vie for a fixed number of places.
+    fn note_pick(&self, is_contest: bool) {
+        self.picking.set(self.picking.get().max(if is_contest { Picking::Contest } else { Picking::Test }));
     }
 
     /// An aggregation with no GROUP BY has its one row in the end, but none until the sample meets some of its own.

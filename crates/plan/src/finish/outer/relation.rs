@@ -267,7 +267,8 @@ impl Relation {
             for test in tests_in(predicate) {
                 is_contest |= self.note_tested(test)?;
             }
-            if is_contest && self.context.note_contest() {
+            self.context.note_pick(is_contest);
+            if self.context.admits_all.get() {
                 return Ok(first(self.rows()));
             }
         }
@@ -356,12 +357,11 @@ impl Relation {
             !relation.is_picked && fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
         relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
         let is_ordered = relation.order.as_ref().is_some_and(|keys| !keys.is_empty());
-        if relation.is_picked
-            && is_ordered
-            && (skip > 0 || end < relation.rows())
-            && relation.context.note_contest()
-        {
-            return Ok(relation);
+        if relation.is_picked && is_ordered && (skip > 0 || end < relation.rows()) {
+            relation.context.note_pick(true);
+            if relation.context.admits_all.get() {
+                return Ok(relation);
+            }
         }
         relation.note_shown(skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
