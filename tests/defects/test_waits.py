@@ -101,3 +101,19 @@ def test_P06_a_sort_in_small_batches_is_not_charged_for_its_texts_many_times(up)
     cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=512 --coordinator-flag=--exact-memory=8")
     cluster.load("t", "SELECT md5(range::TEXT) AS s FROM range(3000)")
     cluster.check("SELECT concat(s, 'x') AS x, concat(s, 'y'), concat(s, 'z') FROM t ORDER BY x", ordered=True)
+
+
+def test_B02_queries_that_wait_for_damaged_segments_hold_up_no_other_table(up):
+    cluster = up("--workers 2 --partitions 4 --layout fixed --worker-flag=--threads=2")
+    cluster.load("t", "SELECT range AS k, md5(range::TEXT) AS s FROM range(600000)", "--shard-key k")
+    files = list(cluster.dir.glob("data/worker-*/segments/*"))
+    cluster.load("u", "SELECT range AS k, md5(range::TEXT) AS s FROM range(300000)", "--shard-key k")
+    cluster.kill("worker-0"), cluster.kill("worker-1")
+    for file in files:
+        rot(file)
+    cluster.start("worker-0"), cluster.start("worker-1")
+    queries = [Query(cluster, "SELECT MAX(s), SUM(k) FROM t") for _ in range(8)]
+    eventually(lambda: all(query.outcome(0) == "waiting" for query in queries), 90)
+    for _ in range(3):
+        time.sleep(2)
+        cluster.check("SELECT MAX(s) FROM u", seconds=45)

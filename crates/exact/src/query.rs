@@ -42,6 +42,8 @@ const SETBACKS_BEFORE_FEWER: u32 = 3;
 const TOO_LARGE: &str = "too_large";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A cache may have a segment that no holder keeps. But an attempt takes a turn, and is slow to find that none has.
+const TRY_CACHES_EVERY: Duration = Duration::from_secs(300);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A query is taken for the cause of a shortage once that was likely so many times more often than not.
 const LIKELY_ENOUGH: u32 = 3;
@@ -157,7 +159,7 @@ impl Query<'_> {
     async fn attempts(&self, mut tactics: Tactics, turns: Option<&Arc<Turns>>) -> Result<RecordBatch> {
         let Shared { asker, peers, plan, .. } = self.shared;
         let (mut is_first, mut held_up, mut turn) = (true, false, None);
-        let mut lost = HashSet::new();
+        let (mut lost, mut tried) = (HashSet::new(), Instant::now());
         loop {
             if let Some(turns) = turns.filter(|_| !held_up && turn.is_none()) {
                 turn = Some(turns.take(asker).await);
@@ -165,11 +167,11 @@ impl Query<'_> {
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
             let pieces = Arc::new(Pieces::locate(plan, self.cluster, is_suspect));
-            // It is still tried with segments that are lost, since a cache may have them.
-            held_up = !pieces.unreachable(&HashSet::new()).is_empty();
             if !lost.is_empty() {
                 lost = self.lost_among(&pieces, |segment| lost.contains(segment)).await;
             }
+            held_up = !pieces.unreachable(&HashSet::new()).is_empty()
+                || !lost.is_empty() && tried.elapsed() < TRY_CACHES_EVERY;
             let unreachable = pieces.unreachable(&lost);
             self.progress.send_modify(|progress| progress.unreachable = unreachable);
             if held_up {
@@ -206,7 +208,8 @@ impl Query<'_> {
                             if error.code != BUSY && !VERDICTS.contains(&code.as_str()) {
                                 lost = self.lost_among(&pieces, |_| true).await;
                                 report(&lost);
-                                turn.take_if(|_| !lost.is_empty());
+                                (held_up, tried) = (!lost.is_empty(), Instant::now());
+                                turn.take_if(|_| held_up);
                             }
                         }
                         if members.iter().any(|member| peers.is_silent(member)) {
