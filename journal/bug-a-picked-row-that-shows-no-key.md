@@ -15,8 +15,8 @@ shown in the place of an id does as well. A row that a test has let in keeps its
 **Test.** In `tests/defects/test_intervals.py`: `test_a_picked_row_*`, two.
 
 **Cost.** Those queries run to the exact answer, even where the winner is clear, or the cell is the very number that it won by. Selecting the keys gives the intervals back.
-An outer query that picks, and does not plainly show its keys, is worked out twice in each round.
+An outer query that picks by a `LIMIT` or a rank is worked out twice in each round.
 
 **Who tried to break it.** A tester who did not write it ran 28 ways to pick the busiest lane. Those by `LIMIT`, a rank, `IN`, a join or `= MAX` had no bounds. As first
 written, the fix missed six, which stopped on another group's interval in 24 to 27 runs of 30: by `lane = (SELECT .. LIMIT 1)`, `>= MAX` (two), `n / MAX(n) OVER () = 1`, `n -
-m = 0`, and a picked row that is joined to other groups. TPC-H kept its bounds. TPC-DS 47, 57 and 59 lost theirs.
+m = 0`, and a picked row that is joined to other groups. Those are mended. TPC-H kept its bounds. TPC-DS 47, 57 and 59 lost theirs.

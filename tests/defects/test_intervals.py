@@ -865,6 +865,9 @@ BUSIEST = {
     "rank": "SELECT mean FROM (SELECT mean, ROW_NUMBER() OVER (ORDER BY n DESC, lane) AS place FROM lanes) WHERE place = 1",
     "greatest": "SELECT mean FROM lanes WHERE n = (SELECT MAX(n) FROM lanes)",
     "no_less": "SELECT mean FROM lanes WHERE n >= (SELECT MAX(n) FROM lanes)",
+    "by_its_key": "SELECT mean FROM lanes WHERE lane = (SELECT lane FROM lanes ORDER BY n DESC, lane LIMIT 1)",
+    "joined": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
+                 (SELECT mean FROM lanes ORDER BY n DESC, lane LIMIT 1)""",
     "having": "SELECT AVG(price) FROM t GROUP BY lane HAVING COUNT(*) >= {most}",
 }
 

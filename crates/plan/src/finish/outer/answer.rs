@@ -143,7 +143,10 @@ fn ambiguous(
         picking => picking == Picking::Contest,
     };
     let may_go = confidences.iter().map(may_go).collect_vec();
-    if !may_go.contains(&true) || relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown)) {
+    // A side of a join that a contest has left one row adds no key, though another row may take its place.
+    let are_named = context.picking.get() == Picking::Test
+        && relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown));
+    if !may_go.contains(&true) || are_named {
         return Ok(none);
     }
     context.admits_all.set(true);
