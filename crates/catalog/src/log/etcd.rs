@@ -22,6 +22,7 @@
 //! A member whose files are damaged while it runs goes on answering from them, and may even decide an append
 //! otherwise than the rest. So a read counts only once two members have given the same answer.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -57,6 +58,8 @@ const MOST_WHOLE_BYTES: usize = 64 << 10;
 const MOST_RACES: u64 = 96;
 const FIRST_HEDGE: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(250);
+/// When an election is likely to end. A read needs two members, so asking one at a time would then take it three more hedges.
+const ELECTION_ENDS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
 /// Members' answers also differ when an append falls between them. All are asked again after this, and then ever later.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 /// Long enough for several elections.
@@ -144,6 +147,9 @@ impl Etcd {
         let (mut sent, mut is_full) = (0, false);
         while began.elapsed() < GIVE_UP_AFTER {
             if Instant::now() >= next_at {
+                if needs_two && ELECTION_ENDS.contains(&began.elapsed()) {
+                    at_once = order.len();
+                }
                 for &member in order.iter().cycle().skip(sent).take(at_once) {
                     let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
                     attempts.push(async move { (member, client.txn(transaction).await) });
