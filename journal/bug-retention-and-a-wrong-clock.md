@@ -18,8 +18,8 @@ just what a long shutdown looks like, and older rows expire.
 **A second fix.** That last case was run, and 1 row of 101 stayed. It does look like a long shutdown, but the two need not be told apart: both can wait. Each node
 keeps the time that it believes in the file `clock` in its folder, and takes the time for which it was down for a jump. The day that a jump must last is counted
 only while the node runs. The coordinator's own file is enough, and so are those of most workers. `test_rows_outlast_*` in tests/defects/test_remnants.py show it.
-A tester who did not write it did break that: the day was shared with the jump of a shutdown, so clocks that went wrong just before it was up were believed within
-ten seconds.
+A tester who did not write it had a shutdown begin the day, and made the clocks wrong for its last ten seconds, and they were believed. So a node now steps only as far as
+its clock has been ahead all that day, and the rest is a new jump. `a_jump_lasts_only_*` in `cluster/clock` has that case.
 
 It costs a small file, written every ten minutes. After a shutdown of over an hour, rows expire later by as long as that lasted, until the nodes have run for a
 day. A cluster that never runs for ten minutes on end does not get there. The first start on the folders of an earlier release has nothing to go by.

@@ -37,33 +37,40 @@ fn wall_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// A wall clock that follows a jump ahead only once that has lasted.
+/// A wall clock that follows a jump ahead only once that has lasted, and only as far as it has been all that while.
 struct Clock {
-    believed: (Duration, Instant),
-    /// For how long a jump had lasted, and when.
-    jump: Option<(Duration, Instant)>,
+    kept: Kept,
+    at: Instant,
 }
 
-/// What outlasts a restart: the time that is believed, and for how long a jump has lasted.
-type Kept = (Duration, Duration);
+/// What outlasts a restart.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Kept {
+    believed: Duration,
+    /// For how long a jump has lasted, and the earliest that the time can be by the readings since it began.
+    jump: Option<(Duration, Duration)>,
+}
+
+impl Kept {
+    fn believing(time: Duration) -> Self {
+        Self { believed: time, jump: None }
+    }
+}
 
 impl Clock {
-    fn resume((believed, lasted): Kept, now: Instant) -> Self {
-        Self { believed: (believed, now), jump: Some((lasted, now)) }
-    }
-
-    fn kept(&self, now: Instant) -> Kept {
-        let until_now = |(then, at): (Duration, Instant)| then + (now - at);
-        (until_now(self.believed), self.jump.map(until_now).unwrap_or_default())
-    }
-
     fn read(&mut self, wall: Duration, now: Instant) -> Duration {
-        let (expected, lasted) = self.kept(now);
-        if wall.abs_diff(expected) > LARGEST_STEP && lasted < BELIEVED_AFTER {
-            self.jump = Some((lasted, now));
-            return wall.min(expected);
+        let passed = now - std::mem::replace(&mut self.at, now);
+        let Kept { believed, jump } = &mut self.kept;
+        *believed += passed;
+        *jump = jump.map(|(lasted, earliest)| (lasted + passed, wall.min(earliest + passed)));
+        if let Some((_, earliest)) = jump.take_if(|(lasted, _)| *lasted >= BELIEVED_AFTER) {
+            *believed = earliest;
         }
-        *self = Self { believed: (wall, now), jump: None };
+        if wall.abs_diff(*believed) > LARGEST_STEP {
+            jump.get_or_insert((Duration::ZERO, wall));
+            return wall.min(*believed);
+        }
+        self.kept = Kept::believing(wall);
         wall
     }
 }
@@ -81,7 +88,7 @@ impl KeptClock {
         let sound =
             bytes.split_first_chunk().filter(|(sum, body)| xxh3_64(body) == u64::from_le_bytes(**sum));
         let kept = sound.and_then(|(_, body)| postcard::from_bytes(body).ok());
-        let clock = Clock::resume(kept.unwrap_or((wall_time(), Duration::ZERO)), Instant::now());
+        let clock = Clock { kept: kept.unwrap_or(Kept::believing(wall_time())), at: Instant::now() };
         Self { dir: dir.into(), clock: Mutex::new(clock) }
     }
 
@@ -93,7 +100,7 @@ impl KeptClock {
     pub async fn keep(&self) {
         loop {
             self.read();
-            let body = postcard::to_stdvec(&self.clock.lock().kept(Instant::now())).unwrap_or_default();
+            let body = postcard::to_stdvec(&self.clock.lock().kept).unwrap_or_default();
             let (dir, bytes) = (self.dir.clone(), [&xxh3_64(&body).to_le_bytes()[..], &body].concat());
             if let Ok(Err(error)) =
                 tokio::task::spawn_blocking(move || replace_file(&dir, FILE, &bytes)).await
@@ -138,7 +145,7 @@ mod tests {
     #[test]
     fn a_jump_ahead_is_believed_only_once_it_has_lasted() {
         let (hours, began) = (|count: u64| Duration::from_secs(count * 3600), Instant::now());
-        let mut clock = Clock { believed: (hours(1000), began), jump: None };
+        let mut clock = Clock { kept: Kept::believing(hours(1000)), at: began };
         let mut read = |wall, after| clock.read(hours(wall), began + hours(after));
         assert_eq!(read(5, 1), hours(5));
         assert_eq!(read(1002, 2), hours(1002));
@@ -148,13 +155,16 @@ mod tests {
     }
 
     #[test]
-    fn a_jump_lasts_only_while_its_node_runs() {
+    fn a_jump_lasts_only_while_its_node_runs_and_a_further_one_begins_its_own_day() {
         let (hours, began) = (|count: u64| Duration::from_secs(count * 3600), Instant::now());
-        let mut kept = (hours(1000), Duration::ZERO);
-        for (wall, believed) in [(9000, 1010), (9500, 1020), (9900, 9910)] {
-            let mut clock = Clock::resume(kept, began);
+        let mut kept = Kept::believing(hours(1000));
+        for (wall, believed) in
+            [(1002, 1010), (1012, 1020), (9000, 1032), (9010, 1042), (9020, 1052), (9030, 9040)]
+        {
+            let mut clock = Clock { kept, at: began };
+            clock.read(hours(wall), began);
             assert_eq!(clock.read(hours(wall + 10), began + hours(10)), hours(believed));
-            kept = clock.kept(began + hours(10));
+            kept = clock.kept;
         }
     }
 }
