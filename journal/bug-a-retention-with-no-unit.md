@@ -10,7 +10,11 @@
 
 **Test.** `test_a_retention_with_no_unit_*` in tests/defects/test_remnants.py.
 
-**Cost.** That refusal.
+**Cost.** That refusal. An earlier release's `restore` does not spell it out, and stops at such a table, so the runbook says to give the unit before the backup.
 
+<<<<<<< HEAD
 **Who tried to break it.** A tester who did not write it restored such a retention from backups of both earlier releases, and that succeeded. But their own `restore`
 sends the bare number, and stops at that table.
+=======
+**Who tried to break it.** A tester who did not write it found that cost.
+>>>>>>> b915d5d (Refuse a load into any spelling that SQL takes for another table, and bring three notes up to date)

@@ -625,3 +625,12 @@ def test_a_long_load_finds_the_note_that_an_earlier_release_left(up):
     cluster.http("POST", "/v1/tables/t/load?staging=4ee64fe48715+end", stream(note))
     assert "interrupted before" in cluster.run("load", "t", "-", input="n\n1\n", cwd="/").stdout
     assert tables(cluster) == {"t": 1}
+
+
+def test_a_load_makes_no_second_table_of_a_name_that_is_quoted_as_sql_needs_it(up):
+    cluster = up("--workers 1")
+    file = parquet(cluster, "a.parquet", ids(0, 5))
+    cluster.run("load", "Mixed", file)
+    for name in ['"Mixed"', '"public"."Mixed"', 'ballpark.public."Mixed"']:
+        assert "load into Mixed" in cluster.run("load", name, file, check=False).stderr
+    assert tables(cluster) == {"Mixed": 5}

@@ -31,7 +31,7 @@ pub use sql::once::Once;
 pub use sql::order::Outline;
 pub use sql::{
     Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, make_printable,
-    may_name, names_in, plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled,
+    may_name, name_in_sql, names_in, plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled,
     stored_type_named, type_name, wishes, with_units,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};

@@ -89,15 +89,17 @@ impl LoadRequest {
     /// A load takes a name as it is written, and SQL does not. Whoever writes it alike in both means one table.
     pub(super) fn require_no_namesake(&self, snapshot: &Snapshot) -> Result<()> {
         let (name, folded) = (&self.table, self.table.to_lowercase());
-        let in_sql = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"');
         let exists = |name: &str| snapshot.tables.contains_key(name) || snapshot.views.contains_key(name);
         // A table may be closed before its first load.
         let readers = &snapshot.access.readers;
-        let is_closed =
-            !readers.contains_key(name) && readers.get(in_sql).is_some_and(|it| !it.contains(PUBLIC));
-        if exists(name) || !(exists(in_sql) || is_closed) {
+        let is_closed = |other: &str| {
+            !readers.contains_key(name) && readers.get(other).is_some_and(|it| !it.contains(PUBLIC))
+        };
+        let loosely = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"').to_owned();
+        let mut meanings = ballpark_plan::name_in_sql(name).into_iter().chain([loosely]);
+        let Some(in_sql) = meanings.find(|it| !exists(name) && (exists(it) || is_closed(it))) else {
             return Ok(());
-        }
+        };
         let advice = format!("load into {in_sql}, or choose another name");
         Err(Error::user(
             "table_exists",

@@ -14,6 +14,9 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTable, CreateTableOptions, Ident, ObjectName, SqlOption,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::library::column_types;
 use super::shorthand::{is_hugeint, text_of};
@@ -25,6 +28,18 @@ pub fn table_name(name: &ObjectName) -> Result<String> {
         [Some(table)] => Ok(table.clone()),
         [Some(schema), Some(table)] if schema == "public" => Ok(table.clone()),
         _ => Err(Error::user("bad_sql", format!("there are no schemas; name {name} by its last part alone"))),
+    }
+}
+
+/// The table that a query would read by this text, if it is a name.
+pub fn name_in_sql(text: &str) -> Option<String> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    let name = parser.parse_object_name(false).ok().filter(|_| parser.peek_token().token == Token::EOF)?;
+    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(normalize)).collect();
+    match &parts?[..] {
+        [table] => Some(table.clone()),
+        [schema, table] | [_, schema, table] if schema == "public" => Some(table.clone()),
+        _ => None,
     }
 }
 

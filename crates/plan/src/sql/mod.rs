@@ -44,6 +44,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::{ExactPlan, Source, Statement};
 pub use barrier::Barrier;
+pub use definitions::name_in_sql;
 pub use definitions::type_name;
 pub use limits::{STACK_BYTES, afford_tokens};
 pub use parse::{as_written, make_printable};

@@ -1,0 +1,15 @@
+# A load made a second table of a name that was quoted as SQL needs it
+
+**How it showed.** Beside the table `Mixed`, a load into `"Mixed"` or `"public"."Mixed"` succeeded, and made a table with the quotes in its name.
+
+**Found by.** A tester of the fix for names that SQL takes for another.
+
+**Cause.** That folded the case inside quotes too, and knew only a bare `public.`.
+
+**Fix.** The name is also parsed as SQL, and the load is refused if that gives another table.
+
+**Test.** `test_a_load_makes_no_second_table_of_a_name_that_is_quoted_*` in tests/defects/test_writes.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
