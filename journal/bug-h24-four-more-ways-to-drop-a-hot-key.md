@@ -17,3 +17,5 @@ With estimates, an aligned side that is asked by a column of under 1,000 values 
 **Who tried to break it.** A tester who did not write it compared some 600 random joins of those forms with DuckDB on both paths, and all agreed. But as first written, the fix
 moved a left join, or an `EXISTS` with a further condition, even where that would itself pair a hot key which the inner join drops. Such queries had taken 0.3 s, and had no
 end in 15 s. And a cast in the subquery's key then failed on rows that have no partner.
+
+After that attempt: such a one stays where it is if its own keys could make as many pairs. `test_a_join_that_drops_rows_*` in `tests/defects/test_waits.py` shows it.

@@ -14,4 +14,4 @@
 
 **Who tried to break it.** Nobody yet.
 
-**Also.** On two threads, DuckDB answered a RANGE over rows with no key wrongly in 1 of 160 runs, and on one in none. So `test_a_range_that_ends_before_its_row_*` in `tests/defects/test_plans.py` asks it on one too.
+**Also.** Now and then DuckDB answers a RANGE over rows with no key wrongly, on one thread as on two. So `test_a_range_that_ends_before_its_row_*` in `tests/defects/test_plans.py` works the counts out itself.

@@ -303,13 +303,16 @@ def test_a_correlated_value_may_stand_anywhere(up):
 
 
 def test_a_range_that_ends_before_its_row_has_all_the_rows_with_no_key(up):
-    """They are more than one batch."""
+    """They are more than one batch. DuckDB is no judge here: now and then it gives rows with one key different counts."""
     cluster = with_sales(up)
-    # On two threads, DuckDB now and then gives rows with one key different counts.
-    cluster.duckdb.execute("SET threads = 1")
-    for frame in ["NULLS FIRST RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING", "RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING"]:
+    for frame, reach, of_nulls in [
+        ("NULLS FIRST RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING", 3, 10_000),
+        ("RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING", 40, 400_000),
+    ]:
         counts = f"SELECT region, COUNT(*) OVER (ORDER BY NULLIF(region, 3) {frame}) AS n FROM sales"
-        cluster.check(f"SELECT DISTINCT region, n FROM ({counts})")
+        keys = [key for key in range(40) if key != 3]
+        wanted = [[key, 10_000 * sum(key - reach <= other < key for other in keys)] for key in keys]
+        assert sorted(cluster.sql(f"SELECT DISTINCT region, n FROM ({counts})")) == sorted([*wanted, [3, of_nulls]])
 
 
 def test_a_cte_that_outgrows_memory_keeps_the_types_of_its_texts(up):
@@ -387,3 +390,14 @@ def test_a_correlated_expression_may_be_sought_under_an_or(up):
     cluster = with_orders(up)
     for rows in ["m.id + 1 FROM orders m WHERE m.kind = o.kind + 1", "m.id AS x FROM orders m WHERE m.state = o.state"]:
         on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN (SELECT {rows})")
+
+
+def test_a_condition_guards_the_next_away_from_a_scan_too(up):
+    cluster = with_orders(up)
+    for sql in [
+        "SELECT COUNT(*) FROM (SELECT * FROM orders LIMIT 5000) WHERE kind <> 0 AND 100 // kind > 30",
+        "SELECT COUNT(*) FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id) AS r FROM orders) WHERE kind <> 0 AND 100 // kind > 30 AND r > 1",
+        "SELECT id FROM orders GROUP BY id HAVING SUM(kind) <> 0 AND 100 // SUM(kind) > 30",
+        "SELECT COUNT(*) FROM orders a LEFT JOIN orders b ON a.id = b.id + 6 WHERE a.kind + b.kind <> 0 AND 100 // (a.kind + b.kind) > 20",
+    ]:
+        on_both_paths(cluster, sql)

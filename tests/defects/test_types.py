@@ -509,6 +509,13 @@ def test_a_computed_offset_or_place_is_judged_by_its_value(up):
     cluster.check("SELECT id, NTH_VALUE(id, 2 * 1) OVER (ORDER BY id) FROM orders")
 
 
+def test_an_offset_or_place_that_is_not_yet_known_is_not_taken_for_harmless(up):
+    cluster = with_orders(up)
+    lags = [f"LAG(NULLIF(kind, 0), {zero}, 99 IGNORE NULLS)" for zero in ["(SELECT 0)", "year(current_date) * 0"]]
+    for call in [*lags, "NTH_VALUE(id, (SELECT -1))"]:
+        check_unless_refused(cluster, f"SELECT id, {call} OVER (ORDER BY id) FROM orders")
+
+
 def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
     cluster = up(FLAGS)
     cluster.load("t", "SELECT '-0.0'::DOUBLE AS x")

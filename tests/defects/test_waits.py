@@ -35,6 +35,20 @@ def test_H24_a_hot_key_is_not_listed_before_it_is_dropped_in_another_way(start, 
     assert_same(query.lines[-1]["rows"], wanted)
 
 
+def test_a_join_that_drops_rows_is_not_moved_to_where_it_pairs_a_hot_key(start):  # noqa: F811
+    """That of b and c is not in a, which has another."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, -1, i) AS k, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 83 AS v FROM range(100000) r(i)", "--shard-key id")
+    for rest in ["LEFT JOIN c ON c.k = b.k WHERE c.id IS NULL", "WHERE EXISTS (SELECT 1 FROM c WHERE c.k = b.k AND c.v > b.v)"]:
+        for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
+            query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}")
+            assert query.outcome(10) == "exact"
+            wanted = cluster.duckdb.execute(f"SELECT {total} FROM a JOIN (FROM b WHERE k > 0) b ON a.k = b.k {rest}").fetchall()
+            assert_same(query.lines[-1]["rows"], wanted)
+
+
 def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start):  # noqa: F811
     cluster = start("--workers 2 --layout fixed")
     cluster.load("t", "SELECT range AS v FROM range(600000)")

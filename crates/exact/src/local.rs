@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use ballpark_plan::with_guards;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionState};
 use datafusion::logical_expr::LogicalPlan;
@@ -77,7 +78,7 @@ impl Lane {
 
 /// Starts an optimized plan, so that it stops when the sandbox that it runs in closes.
 pub async fn execute_here(session: &SessionState, plan: LogicalPlan) -> Result<SendableRecordBatchStream> {
-    let plan = stoppable(with_small_sets(plan)?)?;
+    let plan = stoppable(with_small_sets(with_guards(plan)?)?)?;
     let physical = session.query_planner().create_physical_plan(&plan, session).await?;
     let physical = YieldAfterJoins.optimize(physical, session.config_options())?;
     Ok(execute_stream(physical, session.task_ctx())?)

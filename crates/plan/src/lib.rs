@@ -13,6 +13,7 @@
 
 mod dialect;
 mod finish;
+mod guards;
 mod nested;
 mod online;
 mod recipe;
@@ -23,6 +24,7 @@ mod write;
 
 pub use dialect::{Dialect, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
 pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Sampled, Stop};
+pub use guards::with_guards;
 pub use nested::{Block, Found, NestedPlan};
 pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;

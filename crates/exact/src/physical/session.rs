@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use ballpark_error::Error;
+use ballpark_plan::with_guards;
 use bytes::Bytes;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNode;
@@ -234,7 +235,7 @@ impl Planner {
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let is_frugal = self.setting.manner != Manner::Quick;
         let logical = if is_frugal { with_distinct_keys(plan.clone())? } else { plan.clone() };
-        let mut logical = stoppable(with_small_sets(logical)?)?;
+        let mut logical = stoppable(with_small_sets(with_guards(logical)?)?)?;
         if is_frugal {
             logical = with_copied_texts(logical, self.batch_rows())?;
         }

@@ -113,12 +113,12 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             ("lag" | "lead", [value, _, default]) if is_zoned(default, value) => ZONED,
             ("lag" | "lead", [_, offset, _])
                 if call.params.null_treatment == Some(NullTreatment::IgnoreNulls)
-                    && count_of(offset) == Some(0) =>
+                    && count_of(offset).is_none_or(|it| it == 0) =>
             {
-                "under IGNORE NULLS, an offset of 0 takes no default"
+                "under IGNORE NULLS, an offset takes a default only if it is a constant other than 0"
             }
-            ("nth_value", [_, place]) if is_negative(place) || count_of(place).is_some_and(|it| it < 0) => {
-                "NTH_VALUE counts from 1"
+            ("nth_value", [_, place]) if is_negative(place) || count_of(place).is_none_or(|it| it < 0) => {
+                "NTH_VALUE takes a constant, and counts from 1"
             }
             _ => return None,
         },

@@ -28,6 +28,7 @@ use datafusion::logical_expr::utils::conjunction;
 use itertools::Itertools;
 
 use crate::dialect::comparable;
+use crate::guards::in_turn;
 use crate::online::{Outline, Planned, Scope, obstacle};
 use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
@@ -192,7 +193,9 @@ impl Finish {
                 .into_iter()
                 .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))
                 .collect(),
-            having: conjunction(outline.having.clone()).map(|it| scope.bind(&it, &layout)).transpose()?,
+            having: conjunction(outline.having.clone())
+                .map(|it| scope.bind(&in_turn(it), &layout))
+                .transpose()?,
             order: order.collect::<Planned<_>>()?,
             skip: outline.skip,
             fetch: outline.fetch,

@@ -15,6 +15,7 @@ use super::source::is_worth_seeking;
 use super::summary::Summary;
 use super::{Planned, obstacle};
 use crate::dialect::ordered;
+use crate::guards::in_turn;
 use crate::{
     Distribution, Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source,
     Step, Term,
@@ -183,13 +184,14 @@ impl Lowering<'_> {
         };
         let left_keys = self.bind_all(&left_keys, &left_layout)?;
         let both = [left_layout, right_layout].concat();
-        let condition =
-            conjunction(link.conditions.clone()).map(|it| self.scope.bind(&it, &both)).transpose()?;
+        let condition = conjunction(link.conditions.clone())
+            .map(|it| self.scope.bind(&in_turn(it), &both))
+            .transpose()?;
         let (columns, layout): (_, Vec<_>) =
             both.into_iter().enumerate().filter(|(_, it)| yielded.contains(it)).unzip();
         let mut step =
             Step::Join(Box::new(Join { kind: link.kind, left, left_keys, right, condition, columns }));
-        if let Some(predicate) = conjunction(link.filters.clone()) {
+        if let Some(predicate) = conjunction(link.filters.clone()).map(in_turn) {
             step = Step::Filter { input: Box::new(step), predicate: self.scope.bind(&predicate, &layout)? };
         }
         Ok((step, layout))

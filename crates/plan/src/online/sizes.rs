@@ -135,7 +135,14 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
     };
     let is_aligned =
         || keys_of(input, joined, predicates, scope).iter().any(|key| are_shard_keys(key, scope));
+    // A left join lists pairs itself, and so does one that tests more than its keys. The other join may be what drops its hot key.
+    let most = |key: &Expr| {
+        key.column_refs().into_iter().map(|it| repeats(&Expr::Column(it.clone()), scope)).fold(0.0, f64::max)
+    };
+    let may_pair_too_many = (matches!(it.kind, JoinKind::Left) || it.on.len() > keys.len())
+        && keys.iter().all(|(ours, theirs)| most(ours) * most(theirs) >= Repeats::TOO_MANY_PAIRS);
     drops_rows
+        && !may_pair_too_many
         && it.summary.is_none()
         && stands_alone(&it.block, scope)
         && it.on.iter().all(reads_only_those)
@@ -162,12 +169,19 @@ fn are_shard_keys((left, right): &(&Expr, &Expr), scope: &Scope) -> bool {
 
 /// The pairs that joining `input` would make of one key, if all the repeated values of each side were that one.
 fn most_pairs_of_a_key(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
-    let repeats = |key: &Expr| match scope.stored(scope.uncast(key)) {
+    let keys = keys_of(input, joined, predicates, scope);
+    keys.iter()
+        .map(|(left, right)| repeats(left, scope) * repeats(right, scope))
+        .reduce(f64::min)
+        .unwrap_or(0.0)
+}
+
+/// How many rows one value of a stored column can have. Zero for anything else.
+fn repeats(key: &Expr, scope: &Scope) -> f64 {
+    match scope.stored(scope.uncast(key)) {
         Some((of, at)) => scope.facts(of).table.segments.summary::<Repeats>(at).0,
         None => 0.0,
-    };
-    let keys = keys_of(input, joined, predicates, scope);
-    keys.iter().map(|(left, right)| repeats(left) * repeats(right)).reduce(f64::min).unwrap_or(0.0)
+    }
 }
 
 /// Of the range of a stored key, the share that lies within that of another.

@@ -54,6 +54,9 @@ fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
         _ => return Ok(None),
     };
     let below = between(sieve, [sides[side].clone(), sieve.right.clone()])?;
+    if may_pair_too_many(&below) {
+        return Ok(None);
+    }
     sides[side] = match lowered(&below)? {
         Some(rows) => rows.into(),
         None if is_hot(pairs) => LogicalPlan::Join(below).into(),
@@ -79,6 +82,16 @@ fn between(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Result<Join> {
 fn is_hot(join: &Join) -> bool {
     let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left) * repeats(b, &join.right));
     pairs.reduce(f64::min).is_some_and(|pairs| pairs >= Repeats::TOO_MANY_PAIRS)
+}
+
+/// A left join lists pairs itself, and so does one that tests more than its keys. The join above it may be what drops its hot key.
+fn may_pair_too_many(sieve: &Join) -> bool {
+    let most = |key: &Expr, rows| {
+        key.column_refs().into_iter().map(|it| repeats(&Expr::Column(it.clone()), rows)).fold(0.0, f64::max)
+    };
+    let mut pairs = sieve.on.iter().map(|(a, b)| most(a, &sieve.left) * most(b, &sieve.right));
+    (sieve.join_type == JoinType::Left || sieve.filter.is_some())
+        && pairs.all(|it| it >= Repeats::TOO_MANY_PAIRS)
 }
 
 /// How many rows one value of a stored column can have. Zero for anything else.
