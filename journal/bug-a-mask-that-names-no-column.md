@@ -12,4 +12,4 @@
 
 **Cost.** Such a view cannot be read until it is replaced.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried `REPLACE` in some 25 places: views, CTEs, joins, nameless subqueries and stored tables. Nothing sound was newly refused but a name in another case, which had been passed over.

@@ -12,4 +12,4 @@
 
 **Cost.** None that was seen. Nothing is known of the range of a value under so many casts.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it put eight to ten nested casts in a sum, a key, a filter, a join and a `LIMIT`, and had DuckDB's answers.

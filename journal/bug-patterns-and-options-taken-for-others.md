@@ -12,4 +12,4 @@
 
 **Cost.** `BIT_XOR(DISTINCT v)` is refused where it worked too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 14 patterns of `to_char`, before and after. Only `am`, `SSSS` and `IDDD` had changed, as is said here. `COPY` and `BIT_XOR` were not tried.
