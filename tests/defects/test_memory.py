@@ -68,6 +68,9 @@ COPIED = {
     "by in": f"SELECT {nested('(X IN (SELECT y FROM t))::INT', 'x', 22)} FROM t",
     "by all": f"SELECT {nested('(X > ALL (SELECT y FROM t))::INT', 'x', 22)} FROM t",
     "in a subquery": f"SELECT {nested('(X BETWEEN 1 AND y)::INT', f'SELECT MAX({LONG}) FROM t', 7)} FROM t",
+    "by a correlation": f"SELECT CORR({LONG}, y) FROM t",
+    "by a regression of its name": f"SELECT REGR_R2(a, y) FROM (SELECT {LONG} AS a, y FROM t)",
+    "by a covariance that it filters": f"SELECT COVAR_POP(x, y) FILTER (WHERE {LONG} = 1) FROM t",
     "by its name": f"SELECT SUM(greatest({'a, ' * 45}0)) FROM (SELECT {LONG} AS a FROM t)",
     "as a table": f"WITH c AS (SELECT {LONG} AS a FROM t) " + " UNION ALL ".join(["SELECT * FROM c"] * 45),
 }

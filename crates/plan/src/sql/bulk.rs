@@ -27,6 +27,8 @@ const SPELLED_TERMS: usize = 205_000;
 /// About what one copy of a term takes. A plan of over so many asks whether the node has room for them.
 const BYTES_A_TERM: usize = 200;
 const TRIFLING_TERMS: usize = 10_000;
+/// To be estimated, an aggregate of pairs becomes several sums, each of which has both values and its FILTER.
+const COPIES_OF_A_PAIR: usize = 24;
 /// A step weighs as much as so many.
 const TERMS_A_STEP: usize = 20;
 /// What one pass may add to a plan in order to save time.
@@ -145,6 +147,10 @@ fn first_operands_and_copies(expr: &Expr) -> (usize, usize) {
         }
         _ => (0, 1),
     }
+}
+
+fn is_of_pairs(aggregate: &str) -> bool {
+    ["corr", "covar", "regr_"].iter().any(|start| aggregate.starts_with(start))
 }
 
 fn own_terms(expr: &Expr) -> usize {
@@ -269,6 +275,7 @@ fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<Size>)]) -> Result<Size> {
     size.terms = size.terms.saturating_mul(match expr {
         Expr::GroupingSet(GroupingSet::Cube(keys)) => 2_usize.saturating_pow(keys.len() as u32).div_ceil(2),
         Expr::GroupingSet(GroupingSet::Rollup(keys)) => keys.len().div_ceil(2),
+        Expr::AggregateFunction(call) if is_of_pairs(call.func.name()) => COPIES_OF_A_PAIR,
         _ => 1,
     });
     if size.operators > MOST_OPERATORS || size.depth > MOST_DEPTH {
