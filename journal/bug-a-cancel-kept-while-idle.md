@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cancelled an idle connection after each of ten `executemany`s. No later statement failed, where all ten had
+without the fix. A cancel of a query that followed a batch was still heeded, and a pipeline with an error in it went on.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a cursor must be declared again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cancelled the fetches of a million rows at seven different moments, and went on fetching. No row was skipped. A
+cursor outlived another statement's error and a refused `FETCH BACKWARD`. It is dropped if a later statement of the same message as its `FETCH` fails.

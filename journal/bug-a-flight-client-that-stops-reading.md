@@ -13,4 +13,6 @@ A coordinator that is stopping closes a connection 30 s after its last stream ha
 
 **Cost.** Each byte of a streamed reply is copied once more. A Flight client that pauses for 30 s in the middle of an answer gets an error, as the others do.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it read large answers slowly but steadily, and broke it: PyArrow readers that took a batch every 0.25 s or less
+often were reset, and so were two of eight ADBC readers. All had finished before the fix. Those libraries buffer megabytes, and give more room only once much of that is
+read. A query that had nothing to send for 40 s was answered.

@@ -15,3 +15,5 @@ the limit only with the last, or the command run from another folder.
 Two pipes of over 8 GiB into one table at once are now taken for one command, and one or both are refused.
 
 **Who tried to break it.** A tester who did not write it repeated long loads of one file from other folders, through a pipe and with `--replace`, with no interruption. The counts were right. Of two equal commands at once, one was refused, and added nothing.
+Another interrupted long loads as their rows went in, and ran them again from the same or another folder, and killed nine others in mid-run. The rows were in once.
+But a source that was named the second time through `..` or a symbolic link counted twice.

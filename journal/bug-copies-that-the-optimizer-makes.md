@@ -18,3 +18,4 @@ The limit follows the coordinator's memory, and a large plan asks whether that m
 A statement of over 128 KiB has no first line until it is planned.
 
 **Who tried to break it.** A tester who did not write it sent some 50 large statements. None of 29 that were also sent to the earlier build was newly `too_large`. But `CORR` of a list of 150,000 values still aborted the coordinator. And a long list that stays above a union no longer guarded the division or cast after it, so that query failed.
+Another sent lists of up to 90,000 values together to a coordinator of 512 MiB, after twelve more whose clients left at once. All were answered within 3 s, a short query in 0.3 s, and the peak was 407 MiB.

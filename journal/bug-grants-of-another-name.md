@@ -13,4 +13,5 @@ And a closed table that was renamed to `old` got the readers of a dropped table 
 
 **Cost.** To rename such a table into a name that more people read, grant it to them first. Of two users whose names differ only in case, one is held to the other's limits unless they have their own.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded into four other spellings of a closed name, and each was refused. Closed and open tables were renamed and
+back, and only the two renamings that would have added a reader were refused. `Ada` was shut out by a limit for `ada`, and let in by one of her own.

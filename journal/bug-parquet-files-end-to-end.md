@@ -14,3 +14,4 @@
 
 **Who tried to break it.** A tester who did not write it loaded 18 files of PyArrow, DuckDB, Polars and Ballpark, with page indexes, no rows, and the text
 `PAR1PAR1`. Each loaded whole, and each of 99 joined pairs was refused.
+Another loaded 98 sound files, some with Bloom filters or written by pandas or delta-rs, and had 98 joined ones refused.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent 70 queries that filter, sort, group and compute around bounds, with keys of ten kinds, NULLs and long texts.
+Each had the rows of the same query without bounds.
