@@ -17,3 +17,5 @@ EXCEPT and INTERSECT compare by position.
 **Who tried to break it.** A tester who did not write it compared some 40 joins by `USING` and `NATURAL`, and random ones, with DuckDB and with the build before. No answer had
 become wrong. Newly refused were `SUM(y) AS y .. HAVING SUM(y)` beside a `NATURAL JOIN`, and a `*` with `EXCLUDE` or over a semi or an anti join, where a CTE joins the same
 tables by `USING`.
+
+After that: `j.id` of `(t RIGHT JOIN u USING (id)) j` was still the left side's, so such a join with a name is refused. `test_a_join_with_a_name_*` shows it.

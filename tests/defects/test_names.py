@@ -86,6 +86,10 @@ def test_a_merged_column_is_the_left_sides_in_every_clause(staff):
     )
 
 
+def test_a_join_with_a_name_does_not_give_the_left_sides_key_for_the_merged_one(staff):
+    assert_refused(staff, "SELECT j.id FROM (paid RIGHT JOIN active USING (id)) j", "SELECT j.* FROM (paid NATURAL JOIN active) j")
+
+
 def test_a_using_in_a_subquery_takes_no_column_from_an_outer_star(staff):
     inner = "SELECT a.id FROM emp a JOIN active b USING (id)"
     check_both_paths(

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
+use super::using::merged_by;
 use crate::dialect::{ALL_PLACES, BARE_PLACES, lost_places};
 
 /// Of one query, but not of those inside it.
@@ -245,6 +246,12 @@ pub fn in_select(select: &Select) -> Result<()> {
 
 pub fn in_table(table: &TableFactor) -> Result<()> {
     match table {
+        // It would give both sides' columns, and the left one under the merged name.
+        TableFactor::NestedJoin { table_with_joins, alias: Some(_) }
+            if !merged_by(std::slice::from_ref(table_with_joins)).is_empty() =>
+        {
+            Err(Error::user("unsupported", "a USING or NATURAL join cannot be given a name; select from it"))
+        }
         TableFactor::NestedJoin { table_with_joins, .. } => in_joins(table_with_joins),
         // It would ignore them.
         TableFactor::Table { with_ordinality, version, partitions, .. }
