@@ -16,3 +16,5 @@ its first branches, a union rounded once where DuckDB rounds twice.
 **Who tried to break it.** A tester who did not write it compared some 1,100 random unions with DuckDB, with and without parentheses. Apart from the documented difference
 under `WITH RECURSIVE`, four differed, and each had a `BY NAME` among other unions. As first written, the fix made `0.125 UNION ALL BY NAME 1 UNION ALL 'x'` give the text `1`,
 where it had given DuckDB's `1.000`.
+
+That [is mended too](bug-q19-unions-by-name.md).

@@ -567,6 +567,17 @@ def test_a_chain_of_unions_has_one_type_and_a_union_in_parentheses_its_own(up):
             cluster.check(f"(SELECT {a} {first} SELECT {b}) {second} SELECT {c}")
 
 
+def test_unions_by_name_are_a_chain_only_with_each_other(up):
+    cluster = with_orders(up)
+    kinds = ["UNION", "UNION ALL", "UNION BY NAME", "UNION ALL BY NAME"]
+    for a, b, c in [("0.125 AS x, 1 AS y", "2.5 AS y, 1 AS x", "'x' AS x, 'y' AS y"), ("0.1 AS x", "1::FLOAT AS x", "1::DOUBLE AS x")]:
+        for first, second in itertools.product(kinds, repeat=2):
+            cluster.check(f"SELECT {a} {first} SELECT {b} {second} SELECT {c}")
+            cluster.check(f"(SELECT {a} {first} SELECT {b}) {second} SELECT {c}")
+    for kind in kinds[2:]:
+        cluster.check(f"SELECT 0.125 AS x {kind} SELECT 2 AS y, 1 AS x {kind} SELECT 3 AS z, 'x' AS x {kind} SELECT 'y' AS y")
+
+
 def test_the_turns_of_a_recursive_cte_have_the_types_of_the_first(up):
     cluster = with_orders(up)
     for first, step, end in [

@@ -3,6 +3,7 @@
 //! DuckDB finds one for a whole chain of like unions, but a union in parentheses has its own. So `0.5 UNION ALL 1 UNION
 //! ALL 'x'` has the text `1`, and with parentheses around the numbers `1.0`. DataFusion plans both as a pair in a pair.
 //! What it would forget is marked in the syntax with a `LIMIT NULL`, which limits nothing, and is taken off the plan.
+//! Unions are alike if they agree in ALL and in BY NAME.
 
 use std::sync::Arc;
 
@@ -67,10 +68,10 @@ pub fn gather(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             step = LogicalPlan::clone(rows);
         }
         match &mut step {
-            LogicalPlan::Union(union) => take_in_chain(union, false),
+            LogicalPlan::Union(union) => take_in_chain(union, false)?,
             LogicalPlan::Distinct(Distinct::All(rows)) => {
                 if let LogicalPlan::Union(union) = Arc::make_mut(rows) {
-                    take_in_chain(union, true);
+                    take_in_chain(union, true)?;
                     // A UNION ALL before it is another chain, so this must not be visited as one.
                     *rows = LogicalPlan::clone(rows).map_children(gather)?.data.into();
                     return Ok(Transformed::new(step, true, TreeNodeRecursion::Jump));
@@ -100,15 +101,39 @@ fn marked(step: &LogicalPlan) -> Option<&Arc<LogicalPlan>> {
     matches!(**fetch, Expr::Literal(ScalarValue::Null, _)).then_some(input)
 }
 
-fn take_in_chain(union: &mut Union, is_distinct: bool) {
+fn take_in_chain(union: &mut Union, is_distinct: bool) -> Result<()> {
+    let (by_name, mut branches) = branches_of(union);
+    let written = branches.len();
     loop {
-        let earlier = match &*union.inputs[0] {
+        let earlier = match &*branches[0] {
             LogicalPlan::Distinct(Distinct::All(rows)) if is_distinct => &**rows,
             other if !is_distinct => other,
-            _ => return,
+            _ => break,
         };
-        let LogicalPlan::Union(earlier) = earlier else { return };
-        let branches = earlier.inputs.clone();
-        union.inputs.splice(..1, branches);
+        let LogicalPlan::Union(earlier) = earlier else { break };
+        let (also_by_name, earlier) = branches_of(earlier);
+        if also_by_name != by_name {
+            break;
+        }
+        branches.splice(..1, earlier);
+    }
+    if !by_name {
+        union.inputs = branches;
+    } else if branches.len() > written {
+        *union = Union::try_new_by_name(branches)?;
+    }
+    Ok(())
+}
+
+/// Whether it is BY NAME, and its branches as they were written. All that DataFusion keeps of those words is a projection
+/// around each branch, which shares the union's own schema.
+fn branches_of(union: &Union) -> (bool, Vec<Arc<LogicalPlan>>) {
+    let unwrapped = union.inputs.iter().map(|branch| match &**branch {
+        LogicalPlan::Projection(it) if Arc::ptr_eq(&it.schema, &union.schema) => Some(it.input.clone()),
+        _ => None,
+    });
+    match unwrapped.collect() {
+        Some(branches) => (true, branches),
+        None => (false, union.inputs.clone()),
     }
 }
