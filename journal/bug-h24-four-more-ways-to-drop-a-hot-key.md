@@ -14,6 +14,9 @@ With estimates, an aligned side that is asked by a column of under 1,000 values 
 
 **Cost.** Such queries have another order of joins, whether or not a key is really hot. Their subquery is asked of rows that have no partner too, as any condition on one table is.
 
+**What is left.** `WHERE b.s::INT IN (SELECT ..)` fails with `bad_value` on a row that the join would have dropped, where it was answered before this fix. No fix of that was tried.
+`test_a_cast_in_a_subquerys_key_*` in `tests/defects/test_remnants.py` is expected to fail.
+
 **Who tried to break it.** A tester who did not write it compared some 600 random joins of those forms with DuckDB on both paths, and all agreed. But as first written, the fix
 moved a left join, or an `EXISTS` with a further condition, even where that would itself pair a hot key which the inner join drops. Such queries had taken 0.3 s, and had no
 end in 15 s. And a cast in the subquery's key then failed on rows that have no partner.

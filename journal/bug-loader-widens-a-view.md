@@ -16,4 +16,7 @@ Correcting, replacing and renaming already took an admin.
 **Cost.** Availability: such loads are refused until an admin changes the grants, as the refusal advises. That is so even where the table could
 not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made, or by a load then under way, count.
 
+**What is left.** A loader's rights are checked only as a load begins. So one whose rows are still arriving when the view is made widens it, and the loader decides how long
+they take. No fix was tried. It would be to check again in the commit. `test_a_load_that_began_before_*` in `tests/defects/test_remnants.py` is expected to fail.
+
 **Who tried to break it.** A third engineer, who did not write it, named the table in the view in 18 ways, of which nine are accepted, and as a loader tried inserts and loads under other spellings, a rename, a view in its place, the loader's own view as the filter, and a closed view between. No view showed more.

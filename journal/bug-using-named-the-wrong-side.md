@@ -14,6 +14,9 @@ EXCEPT and INTERSECT compare by position.
 
 **Cost.** Beside a NATURAL JOIN any name may be merged, so some that are not are refused too.
 
+**What is left.** A `*` with `EXCLUDE`, or over a semi or an anti join, is not written out, so it is refused where tables of the same names are joined by `USING` earlier. It was
+answered before this fix. No fix was tried. `test_any_star_may_be_*` in `tests/defects/test_remnants.py` is expected to fail.
+
 **Who tried to break it.** A tester who did not write it compared some 40 joins by `USING` and `NATURAL`, and random ones, with DuckDB and with the build before. No answer had
 become wrong. Newly refused were `SUM(y) AS y .. HAVING SUM(y)` beside a `NATURAL JOIN`, and a `*` with `EXCLUDE` or over a semi or an anti join, where a CTE joins the same
 tables by `USING`.

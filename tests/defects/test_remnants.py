@@ -1,6 +1,8 @@
 """Open bugs, mostly what is left of those that were fixed in part. Each has a line under the README's known issues."""
 
 import contextlib
+import http.client
+import http.server
 import json
 import threading
 import time
@@ -8,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
+import pyarrow as pa
 import pytest
-from harness import eventually
+from harness import Refused, eventually
 from test_durability import count
-from test_lake import postgres
+from test_lake import iceberg, postgres
 from test_operations import LONG_AGO, RECENT, expire, give_clock
+from test_security import ask, stream_of, with_payroll
 
 
 def test_rows_outlast_clocks_that_were_all_wrong_from_the_start_and_have_dated_a_row(up):
@@ -154,3 +158,161 @@ def test_a_coordinator_that_wakes_in_an_outage_sends_no_round(up):
             ended.set()
             cluster.resume("coordinator-0"), cluster.resume("worker-1")
         [follower.result() for follower in followers]
+
+
+class StillOpen(Exception):
+    """The bug itself. Any other failure of its test, as in setting the scene, is not expected."""
+
+
+def expect(holds, seen):
+    if not holds:
+        raise StillOpen(seen)
+
+
+def expect_an_answer(cluster, sql):
+    """It is refused today. A wrong answer would be another bug."""
+    cluster.duckdb.execute(sql)
+    reply = ask(cluster, sql)
+    expect(isinstance(reply, list), reply)
+    cluster.check(sql)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT g, SUM(w) AS w FROM (SELECT g, x + 1 AS w FROM t) GROUP BY g ORDER BY MAX(w) DESC LIMIT 2",
+        "SELECT g, SUM(w) AS w FROM (SELECT g, x + 1 AS w FROM t) GROUP BY g ORDER BY SUM(w) / COUNT(*) DESC LIMIT 2",
+    ],
+    ids=["another aggregate", "the same aggregate"],
+)
+def test_an_aggregate_in_an_order_by_may_be_of_a_column_that_is_also_an_alias(up, sql):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT range % 5 AS g, range * 3 AS x FROM range(30)")
+    expect_an_answer(cluster, sql)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+@pytest.mark.parametrize(
+    "select",
+    ["* FROM t ANTI JOIN u ON t.id = u.id", "* FROM t SEMI JOIN u ON t.id = u.id", "* EXCLUDE (x) FROM t JOIN u ON t.id = u.id"],
+    ids=["anti", "semi", "exclude"],
+)
+def test_any_star_may_be_over_tables_that_a_cte_joins_by_using(up, select):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT range AS id, range * 3 AS x FROM range(30)")
+    cluster.load("u", "SELECT range * 2 AS id, range AS y FROM range(20)")
+    expect_an_answer(cluster, f"WITH a AS (SELECT id FROM t JOIN u USING (id)) SELECT {select}")
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_cast_in_a_subquerys_key_does_not_fail_on_rows_that_a_join_drops(up):
+    """Both sides repeat a key, so the subquery is asked before the join."""
+    cluster = up("--workers 2")
+    cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")
+    cluster.load("b", "SELECT if(range % 2 = 0, 0, range) AS k, if(k = 0, 'n/a', range::TEXT) AS s FROM range(400000)", "--shard-key k")
+    cluster.load("c", "SELECT range AS id FROM range(100000)", "--shard-key id")
+    reply = ask(cluster, "SELECT COUNT(*) FROM a JOIN b ON a.k = b.k WHERE b.s::INT IN (SELECT id FROM c)")
+    expect("bad_value" not in reply, reply)
+    assert reply == [[50000]]
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_table_is_found_by_the_unquoted_name_that_made_it_whatever_its_capitals(up):
+    cluster = up("--workers 1")
+    cluster.both("CREATE TABLE Été (x BIGINT)")
+    expect_an_answer(cluster, "SELECT * FROM Été")
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
+    cluster = up("--workers 2 --coordinators 2")
+    asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, asked), list))
+    cluster.manage("stop", "coordinator-0")
+    cluster.sql("SELECT 4242", url=cluster.urls[1])
+    cluster.manage("stop", "coordinator-1")
+    cluster.start("coordinator-0")
+    cluster.run("retire", "coordinator-1")
+    rows = cluster.sql(asked)
+    expect(rows == [[1]], rows)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_an_earlier_releases_restore_gets_past_a_retention_with_no_unit(up):
+    cluster = up("--workers 2")
+    cluster.load("a", "SELECT current_date AS day", "--time-column day")
+    cluster.load("b", "SELECT 1 AS x")
+    cluster.sql("ALTER TABLE a SET (retention = '7776000 seconds')")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    cluster.sql("DROP TABLE a"), cluster.sql("DROP TABLE b")
+
+    class EarlierRelease(http.server.BaseHTTPRequestHandler):
+        """Passes a restore's requests on, with the number as bare as that release sends it."""
+
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            while "Transfer-Encoding" in self.headers and (chunk := self.rfile.read(int(self.rfile.readline(), 16) + 2)[:-2]):
+                body += chunk
+            if self.path == "/v1/query":
+                body = body.replace(b"7776000 seconds", b"7776000")
+            headers = {name: self.headers[name] for name in ("Authorization", "Content-Type") if name in self.headers}
+            with contextlib.closing(http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))) as onward:
+                onward.request(self.command, self.path, body, headers)
+                reply = onward.getresponse()
+                self.send_response(reply.status)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+        do_POST = do_PUT = do_DELETE = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), EarlierRelease) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = cluster.run("restore", folder, "a", "b", check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{server.server_port}"})
+        server.shutdown()
+    expect("with its unit" not in done.stderr, done.stderr)
+    assert cluster.sql("SELECT x FROM b") == [[1]]
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(up, tmp_path):
+    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
+    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/n/t/files"})
+    table.append(old), table.overwrite(new)
+    assert len(list(tmp_path.glob("n/t/files/*.parquet"))) == 2
+    if cluster.run("load", "t", tmp_path / "n/t/files/*.parquet", check=False).returncode == 0:
+        rows = cluster.sql("SELECT n FROM t")
+        expect(rows == [[7]], rows)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_renaming_a_column_of_the_table_that_a_view_filters_by_does_not_widen_it(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM payroll p WHERE EXISTS (SELECT 1 FROM shared WHERE dept = p.dept)")
+    assert ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]) == [[1096]]
+    ask(cluster, "ALTER TABLE shared RENAME COLUMN dept TO team")
+    reply = ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"])
+    expect("7654321" not in str(reply), reply)
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=False)
+def test_a_load_that_began_before_a_view_was_made_does_not_widen_it(up):
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+
+    def slowly():
+        # That is more than sockets hold, so once it is sent, the load has been let in.
+        rows = stream_of(pa.record_batch({"dept": ["board"] + ["x" * 1000] * 24000}))
+        yield rows[:-100]
+        cluster.sql("CREATE VIEW v AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM shared)")
+        yield rows[-100:]
+
+    try:
+        cluster.http("POST", "/v1/tables/shared/load", slowly(), loader).read()
+    except Refused as refusal:
+        assert "may not change shared" in refusal.body
+    reply = cluster.sql("SELECT MAX(pay) FROM v", token=loader)
+    expect(reply == [[1096]], reply)
