@@ -12,4 +12,5 @@
 
 **Cost.** Over some 8,500 values in one such call are refused as `too_large` on the smallest coordinator, and over 40,000 on any. Put the list in the WHERE.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it put lists in `CORR`, `COVAR_POP` and `REGR_R2` on a coordinator of 1 GiB. With 150,000 values each was refused. With
+3,000 and 8,000 each agreed with DuckDB, as did 199 correlations in one query.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a filter copies the rows that pass each guard. It was not measured.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 190 queries with DuckDB: random conditions in inner and outer joins and in `EXISTS`, and some in
+`HAVING` and `QUALIFY`. All that both answered agreed, and none that had worked failed.

@@ -15,3 +15,5 @@ And a read, which needs two members, asked one every quarter of a second, the de
 
 **Who tried to break it.** A tester who did not write it cut each member of etcd off inbound, 24 times in all. Every query was answered within 1.44 s, so the new
 refusal was not seen. With each member paused, and then killed, no query was refused.
+
+A tester who did not write it ran the 24 cuts again once a read asked all members. Every query was answered, the slowest in 1.39 s.

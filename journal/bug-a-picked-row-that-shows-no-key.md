@@ -20,3 +20,6 @@ An outer query that picks by a `LIMIT` or a rank is worked out twice in each rou
 **Who tried to break it.** A tester who did not write it ran 28 ways to pick the busiest lane. Those by `LIMIT`, a rank, `IN`, a join or `= MAX` had no bounds. As first
 written, the fix missed six, which stopped on another group's interval in 24 to 27 runs of 30: by `lane = (SELECT .. LIMIT 1)`, `>= MAX` (two), `n / MAX(n) OVER () = 1`, `n -
 m = 0`, and a picked row that is joined to other groups. Those are mended. TPC-H kept its bounds. TPC-DS 47, 57 and 59 lost theirs.
+
+A tester who did not write it then ran 26 queries that pick by `HAVING`, a filter or a join. All but one had sound bounds or none. A group that is joined to one which has only
+just passed a filter, and whose key is not shown, stopped on another's interval in 17 stops of 29.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded under 23 names, with quotes, blanks, comments and schemas. Those that a query reads as another table were
+refused, and names such as `a-b`, `a.b` and `select` still load. `"Mixed";` makes a table of its own.

@@ -12,4 +12,5 @@
 
 **Cost.** A harmless one, such as `(SELECT 2)`, is refused there too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 18 ways to write an offset or a place. None gave a wrong answer, and the two above are refused. Besides `(SELECT
+2)`, `NTH_VALUE(x, NULL)` used to be answered and is now refused.

@@ -15,3 +15,6 @@ until a copy is back. Meanwhile the query has no turn, but for one attempt in fi
 
 **Who tried to break it.** A tester who did not write it ran six kinds of query over a table whose every copy was damaged, and each came to say `waiting`. But as first
 written, the oldest five took all the turns with their attempts. Later ones said `running`, and an exact-only query of a sound table had no answer in 50 s. That is mended.
+
+A tester who did not write it then began ten queries over damaged segments. All said `waiting` within 6 s, a sound table was answered at once, and the seven that stayed were
+exact within a second of a sound copy's return.

@@ -22,3 +22,6 @@ moved a left join, or an `EXISTS` with a further condition, even where that woul
 end in 15 s. And a cast in the subquery's key then failed on rows that have no partner.
 
 After that attempt: such a one stays where it is if its own keys could make as many pairs. `test_a_join_that_drops_rows_*` in `tests/defects/test_waits.py` shows it.
+
+A tester who did not write it then found that this holds for stored keys only. A left join to a `UNION ALL`, or without estimates to a subquery that computes its key, was
+still moved: 0.2 s before the fix, and no end in 20 s with it. The cast still failed.

@@ -14,4 +14,5 @@ each attempt that lacked memory made them smaller still. Whether a large sort fa
 
 **Cost.** Such sorts merge more runs. No difference was seen beyond the noise of a busy machine.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran ten sorts, windows and self-joins over lengthened texts, of 3,000 and 30,000 rows, with budgets of 8 and 32 MiB.
+All agreed with DuckDB, about as fast as before. They passed before the fix too, so this shows only that it did no harm.

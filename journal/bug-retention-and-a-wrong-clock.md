@@ -34,3 +34,5 @@ a shutdown of two years that is followed by that time. Only a longer wait could 
 before 1970. Each kept just the rows that it should. No clock was changed.
 
 Another put one of two workers two years ahead or behind, or it and the coordinator two years ahead. No row went that should have stayed.
+
+A tester who did not write it ran the case of the last ten seconds again on real nodes, and once more with a second wrong time after a restart. Both kept 101 rows of 101.
