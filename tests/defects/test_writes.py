@@ -634,3 +634,14 @@ def test_a_load_makes_no_second_table_of_a_name_that_is_quoted_as_sql_needs_it(u
     for name in ['"Mixed"', '"public"."Mixed"', 'ballpark.public."Mixed"']:
         assert "load into Mixed" in cluster.run("load", name, file, check=False).stderr
     assert tables(cluster) == {"Mixed": 5}
+
+
+@pytest.mark.parametrize("path", ["source/../source", "link"])
+def test_a_long_load_that_is_run_again_by_another_path_adds_nothing(up, path):
+    cluster = up("--workers 2")
+    source, *flags = two_parts(cluster)
+    (cluster.folder / "link").symlink_to(source)
+    with held(cluster, "load", "t", source, *flags, at=publishing) as (_, release):
+        release(reply=False)
+    cluster.run("load", "t", path, *flags, cwd=cluster.folder)
+    assert tables(cluster) == {"t": 300_000}

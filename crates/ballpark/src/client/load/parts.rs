@@ -220,13 +220,15 @@ impl Courier<'_> {
     }
 }
 
+/// Of a pattern, only the folders before it can be followed. The file itself may be a pipe, and so is not.
 fn from_anywhere(source: &str) -> String {
-    match std::path::absolute(source) {
-        Ok(path) if !source.contains("://") => {
-            path.components().collect::<PathBuf>().to_string_lossy().into()
-        }
-        _ => source.trim_end_matches('/').into(),
-    }
+    let real = |path: PathBuf| {
+        let folder = path.ancestors().find(|it| it.is_dir())?;
+        let real = folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?);
+        Some(real.components().collect::<PathBuf>().to_string_lossy().into())
+    };
+    let local = std::path::absolute(source).ok().filter(|_| !source.contains("://"));
+    local.and_then(real).unwrap_or_else(|| source.trim_end_matches('/').into())
 }
 
 fn bytes(files: &[File]) -> u64 {
