@@ -6,13 +6,16 @@
 
 **Cause.** The kernel was left to notice a client that reads nothing for 30 s. Under HTTP/2 the client's library goes on reading the socket, and only gives the stream no room.
 
-**Fix.** Every reply is handed over in pieces of 32 KiB, and a stream that takes none for 30 s is reset (`server/uptake.rs`). The connection's other streams go on.
+**Fix.** Every reply is handed over in pieces of 32 KiB, and a stream that takes none for half an hour, or for 30 s once its coordinator is stopping, is reset (`server/uptake.rs`). The connection's other streams go on.
 A coordinator that is stopping closes a connection 30 s after its last stream has ended.
 
-**Test.** `test_a_flight_client_that_stops_reading_*` in `tests/defects/test_memory.py`.
+**Test.** `test_a_flight_client_may_read_slowly_*` in `tests/defects/test_memory.py`.
 
-**Cost.** Each byte of a streamed reply is copied once more. A Flight client that pauses for 30 s in the middle of an answer gets an error, as the others do.
+**Cost.** Each byte of a streamed reply is copied once more. A Flight client that pauses for that long in the middle of an answer gets an error.
 
 **Who tried to break it.** A tester who did not write it read large answers slowly but steadily, and broke it: PyArrow readers that took a batch every 0.25 s or less
 often were reset, and so were two of eight ADBC readers. All had finished before the fix. Those libraries buffer megabytes, and give more room only once much of that is
 read. A query that had nothing to send for 40 s was answered.
+
+**Still open.** The limit was 30 s at all times, as promised, until that tester showed that a slow reader cannot be told from one that has stopped. Failing slow readers is worse than
+holding an answer, which counts against its own user. `test_a_flight_client_that_stops_reading_soon_loses_that_answer` is expected to fail.

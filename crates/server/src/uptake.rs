@@ -10,19 +10,24 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::{Instant, sleep_until};
 
+use crate::listen::DEAF;
+
 const PIECE_BYTES: usize = 32 << 10;
+/// A gRPC library gives a stream more room only once megabytes of it have been read, so a slow reader looks like none.
+const PATIENCE: Duration = Duration::from_secs(1800);
 
 tokio::task_local! {
     /// When this stream was given a piece, unless it has asked for the next.
     static OFFERED: Cell<Option<Instant>>;
 }
 
-/// Runs a stream until it ends, or has left a piece of its reply untaken for so long.
-pub async fn while_taken(stream: impl Future, patience: Duration) {
-    let deaf = async {
+/// Runs a stream until it ends, or has left a piece of its reply untaken for too long. That is far sooner once it is `asked_to_leave`.
+pub async fn while_taken(stream: impl Future, asked_to_leave: impl Future) {
+    let deaf_for = async |patience: Duration| {
         while let since = OFFERED.with(Cell::get).unwrap_or_else(Instant::now)
             && since.elapsed() < patience
         {
@@ -33,7 +38,8 @@ pub async fn while_taken(stream: impl Future, patience: Duration) {
         tokio::select! {
             biased;
             _ = stream => {}
-            () = deaf => {}
+            () = deaf_for(PATIENCE) => {}
+            () = asked_to_leave.then(|_| deaf_for(DEAF)) => {}
         }
     };
     OFFERED.scope(Cell::new(None), either).await

@@ -17,7 +17,6 @@ use tokio::time::timeout;
 
 use crate::door::Visitor;
 use crate::earshot::Earshot;
-use crate::listen::DEAF;
 use crate::uptake::while_taken;
 
 /// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
@@ -66,10 +65,10 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Stream
         }
         self.running.send_modify(|count| *count.get_or_insert(0) += 1);
         // Each future around it would otherwise have room for a copy.
-        let (stream, running) = (Box::pin(stream), self.running.clone());
+        let (stream, running, visitor) = (Box::pin(stream), self.running.clone(), self.visitor.clone());
         tokio::spawn(async move {
             // A stream that panics has ended too.
-            _ = AssertUnwindSafe(while_taken(stream, DEAF)).catch_unwind().await;
+            _ = AssertUnwindSafe(while_taken(stream, visitor.asked_to_leave())).catch_unwind().await;
             running.send_modify(|count| *count = count.map(|count| count - 1));
         });
     }
