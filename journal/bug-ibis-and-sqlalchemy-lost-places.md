@@ -6,12 +6,15 @@
 
 **Cause.** Both write [a NUMERIC with no precision](bug-a-bare-numeric-has-three-places.md), and count on it to keep every place.
 
-**Fix.** The number that they mean is not DuckDB's for the same SQL, and where dialects differ on a number only DuckDB's may be given. So both forms are refused, just as these two
-spell them, where the operand is a float, a finer decimal or a text. `ROUND(x::NUMERIC, 2)` and `a / b::NUMERIC` are answered as in DuckDB.
+**Fix.** The number that they mean is not DuckDB's for the same SQL, and where dialects differ on a number only DuckDB's may be given. So SQLAlchemy's form is refused, just as it
+spells it, where the divisor is a float, a finer decimal or a text. `a / b::NUMERIC` is answered as in DuckDB.
 
-**Test.** `test_what_ibis_rounds_is_not_rounded_twice` and `test_what_sqlalchemy_divides_by_*` in `tests/defects/test_drivers.py`. The first replaces one that was expected to fail, and asked for 0.12.
+Ibis's form was refused too, and that was undone: no `mean().round(2)` was answered any more, which is worse than DuckDB's last digit. So it stays open, and cannot be mended
+while DuckDB's number is the right one. `(x * 100).round() / 100` rounds once.
 
-**Cost.** Ibis cannot round floats to one or two places, but for `(x * 100).round() / 100`. In SQLAlchemy such a divisor needs `cast(b, Double)`.
+**Test.** `test_what_sqlalchemy_divides_by_*` and `test_what_ibis_rounds_is_answered_as_in_duckdb` in `tests/defects/test_drivers.py`. `test_what_ibis_rounds_is_rounded_once` is expected to fail.
 
-**Who tried to break it.** A tester who did not write it ran 22 expressions through Ibis and SQLAlchemy, before and after. The cost is as stated, and takes in means of
-integers and decimals: `t.id.mean().round(1)` and `func.sum(m) / func.avg(id)` are refused. Divisions by a count, a sum of integers or a decimal are answered.
+**Cost.** In SQLAlchemy such a divisor needs `cast(b, Double)`.
+
+**Who tried to break it.** A tester who did not write it ran 22 expressions through Ibis and SQLAlchemy, before and after. The refusals took in means of
+integers and decimals: `t.id.mean().round(1)` and `func.sum(m) / func.avg(id)`, which is still refused. Divisions by a count, a sum of integers or a decimal are answered.

@@ -150,33 +150,19 @@ pub fn label_bare_decimals(expr: &mut Expr) {
         }
         Expr::Function(_)
             if operands_of("log", expr).is_some_and(|it| are_bare(&it))
-                || rounded_bare(expr).is_some_and(|(_, kept)| kept > BARE_PLACES as i64) =>
+                || rounded_bare(expr).is_some_and(|kept| kept > BARE_PLACES as i64) =>
         {
             label(expr, ALL_PLACES.into())
-        }
-        // Rounding to fewer places rounds twice. That is too common to refuse, but for how Ibis spells it.
-        Expr::Cast { kind: CastKind::Cast, expr: value, data_type, .. }
-            if rounded_bare(value).is_some_and(|(bare, kept)| is_as_in_ibis(bare, kept, data_type)) =>
-        {
-            label(value, ALL_PLACES.into())
         }
         _ => {}
     }
 }
 
-/// `CAST(ROUND(CAST("t0"."x" AS DECIMAL), 2) AS DOUBLE PRECISION)`, or `.. AS DECIMAL(12, 2))`.
-fn is_as_in_ibis(bare: &Expr, kept: i64, to: &DataType) -> bool {
-    use ExactNumberInfo::PrecisionAndScale;
-    matches!(bare, Expr::Cast { kind: CastKind::Cast, data_type: DataType::Decimal(_), .. })
-        && matches!(to, DataType::DoublePrecision | DataType::Decimal(PrecisionAndScale(..)))
-        && kept < BARE_PLACES as i64
-}
-
-/// Of a ROUND of a cast to a DECIMAL with no precision: the cast, and the places that are kept.
-fn rounded_bare(expr: &Expr) -> Option<(&Expr, i64)> {
+/// Of a ROUND of a cast to a DECIMAL with no precision: the places that are kept.
+fn rounded_bare(expr: &Expr) -> Option<i64> {
     let [value, kept] = operands_of("round", expr)?;
     cast_to_bare(value)?;
-    Some((value, unnested(kept).to_string().parse().ok()?))
+    unnested(kept).to_string().parse().ok()
 }
 
 fn operands_of<'a>(function: &str, expr: &'a Expr) -> Option<[&'a Expr; 2]> {
