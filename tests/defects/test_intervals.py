@@ -884,7 +884,9 @@ def test_a_picked_row_that_shows_no_key_has_no_interval_of_another_group(up, sha
     updates = ask(cluster, sql, 20, max_step=0.1) + ask(cluster, sql, 10, stop, until=0.05, max_step=0.1)
     cells = [update["rows"][0][-1] for update in updates if update["rows"][0][:-1] == keys]
     assert updates and sum(not holds(cell, truth) for cell in cells) <= 4
-    assert all("Select every key" in update["notice"] for update in updates if update["rows"][0][-1]["low"] is None)
+    # Only a row that has clearly passed a test may keep its bounds.
+    unbounded = [update for update in updates if "having" not in shape or update["rows"][0][-1]["low"] is None]
+    assert all("Select every key" in update["notice"] for update in unbounded)
     cluster.check(sql)
 
 

@@ -151,7 +151,8 @@ def flying(up):
 
 def test_a_flight_client_may_read_slowly_and_one_that_stops_keeps_no_coordinator_from_stopping(flying):
     cluster, begin = flying
-    (slow, count), began = begin(), time.monotonic()
+    # A stream that stands still must not hold up another of its connection.
+    stalled, (slow, count), began = begin(), begin(), time.monotonic()
     while time.monotonic() < began + 60:
         count += slow.read_chunk().data.num_rows
         time.sleep(2)
@@ -159,7 +160,7 @@ def test_a_flight_client_may_read_slowly_and_one_that_stops_keeps_no_coordinator
     unread = begin()
     os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
     eventually(lambda: not cluster.alive("coordinator-0"), seconds=300)
-    del unread
+    del stalled, unread
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception)
