@@ -12,4 +12,6 @@
 
 **Cost.** A change that had not begun to commit is in doubt too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, counted up by UPDATEs over HTTP, PostgreSQL and Flight SQL through nine pauses of workers,
+coordinators and the catalog, and looked after each. Of 15 errors, nine said that the outcome was unknown, and four of those had committed. None of the other six had. The
+changed test was checked too, and asks more than before.

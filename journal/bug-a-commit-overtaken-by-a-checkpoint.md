@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, read the code, and sent 1,039 INSERTs through two coordinators that keep a second of history, pausing
+one again and again. All were acknowledged, and in once. Whether a checkpoint ever overtook one is not known.

@@ -13,4 +13,5 @@ would remove files that the catalog lists.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, found that second step [gone](bug-a-commit-overtaken-by-a-checkpoint.md). What was tried is told
+there.

@@ -14,3 +14,6 @@
 
 **Who tried to break it.** A tester who did not write it put lists in `CORR`, `COVAR_POP` and `REGR_R2` on a coordinator of 1 GiB. With 150,000 values each was refused. With
 3,000 and 8,000 each agreed with DuckDB, as did 199 correlations in one query.
+
+A second engineer, who did not write it, put lists of 8,000 to 150,000 values in 14 forms of aggregate, on a coordinator of 512 MiB. Each agreed with DuckDB or was
+refused, and none aborted it. The highest peak was 627 MiB, its own code included, for a `STDDEV` under `CUBE`.

@@ -12,4 +12,6 @@
 
 **Cost.** One more round trip for each chunk. A load that loses two readers of one chunk by chance must be run again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put one such file among 24, for five workers, in plain loads, with `--replace` and with an id. Four
+times it ended just two, and the load named it and made no table. Three times it ended only one, and every row went in once. A file that is read in several ranges was not
+tried.

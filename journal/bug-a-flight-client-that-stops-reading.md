@@ -17,5 +17,9 @@ A coordinator that is stopping closes a connection 30 s after its last stream ha
 often were reset, and so were two of eight ADBC readers. All had finished before the fix. Those libraries buffer megabytes, and give more room only once much of that is
 read. A query that had nothing to send for 40 s was answered.
 
+A second engineer, who did not write it, then read a batch every 0.7, 5 and 45 s, and got every row. Stalled streams were reset once their token was revoked, and one held
+a stopping coordinator for 31 s. The test that was replaced had been right, and what it asked of a stalled stream is now the one that is expected to fail. It had also
+read one stream beside a stalled one, and that is back.
+
 **Still open.** The limit was 30 s at all times, as promised, until that tester showed that a slow reader cannot be told from one that has stopped. Failing slow readers is worse than
 holding an answer, which counts against its own user. `test_a_flight_client_that_stops_reading_soon_loses_that_answer` is expected to fail.

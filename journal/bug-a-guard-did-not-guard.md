@@ -14,3 +14,6 @@
 
 **Who tried to break it.** A tester who did not write it compared some 190 queries with DuckDB: random conditions in inner and outer joins and in `EXISTS`, and some in
 `HAVING` and `QUALIFY`. All that both answered agreed, and none that had worked failed.
+
+A second engineer, who did not write it, compared 300 more random joins and subqueries on both paths, and all agreed. But a guard inside a `CASE WHEN` or under an `OR`,
+as in `y = 0 OR 100 // y > 30`, still failed where DuckDB answers.

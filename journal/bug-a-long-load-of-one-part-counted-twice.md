@@ -17,3 +17,7 @@ Two pipes of over 8 GiB into one table at once are now taken for one command, an
 **Who tried to break it.** A tester who did not write it repeated long loads of one file from other folders, through a pipe and with `--replace`, with no interruption. The counts were right. Of two equal commands at once, one was refused, and added nothing.
 Another interrupted long loads as their rows went in, and ran them again from the same or another folder, and killed nine others in mid-run. The rows were in once.
 But a source that was named the second time through `..` or a symbolic link counted twice. Folders are now followed to their real paths: `test_a_long_load_that_is_run_again_by_another_path_adds_nothing`.
+
+A second engineer, who did not write it, found the rows in once through links to folders, `..` and patterns under a link. But following folders broke `<(cat file)` and
+`/dev/fd/0`, whose real path has the process's id: the same command counted twice. So did a second run by a link to the file itself, by `file://`, by a pattern for the
+folder, or with the files in another order.

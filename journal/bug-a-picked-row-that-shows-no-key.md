@@ -23,3 +23,6 @@ m = 0`, and a picked row that is joined to other groups. Those are mended. TPC-H
 
 A tester who did not write it then ran 26 queries that pick by `HAVING`, a filter or a join. All but one had sound bounds or none. A group that is joined to one which has only
 just passed a filter, and whose key is not shown, stopped on another's interval in 17 stops of 29.
+
+A second engineer, who did not write it, ran 32 picks. Only that same one stated bounds, and missed in 13 stops of 30. The test asks again for the notice in every update,
+except under a `HAVING`.

@@ -14,3 +14,5 @@
 
 **Who tried to break it.** A tester who did not write it loaded under 23 names, with quotes, blanks, comments and schemas. Those that a query reads as another table were
 refused, and names such as `a-b`, `a.b` and `select` still load. `"Mixed";` makes a table of its own.
+
+A second engineer, who did not write it, loaded under 21 more names. One got through: in backticks a name made a second table, though a query reads it as the first.

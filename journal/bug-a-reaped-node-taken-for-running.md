@@ -15,4 +15,4 @@ seen dead could be seen running, and was then not started. The fault suite had t
 
 The change was read by an engineer who did not write it, and is as strict: a process that is being reaped has ended.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, watched 2,000 more processes end and be reaped. None was seen to run again.

@@ -14,3 +14,5 @@
 
 **Who tried to break it.** A tester who did not write it tried 18 ways to write an offset or a place. None gave a wrong answer, and the two above are refused. Besides `(SELECT
 2)`, `NTH_VALUE(x, NULL)` used to be answered and is now refused.
+
+A second engineer, who did not write it, put 26 spellings of an offset into nine calls. The 88 that both answered agreed with DuckDB.

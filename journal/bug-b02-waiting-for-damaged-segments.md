@@ -18,3 +18,6 @@ written, the oldest five took all the turns with their attempts. Later ones said
 
 A tester who did not write it then began ten queries over damaged segments. All said `waiting` within 6 s, a sound table was answered at once, and the seven that stayed were
 exact within a second of a sound copy's return.
+
+A second engineer, who did not write it, did the same with eight queries, joins and CTEs among them, and paused a worker meanwhile. All waited, and were right within 3 s
+of a sound copy's return.

@@ -25,3 +25,6 @@ After that attempt: such a one stays where it is if its own keys could make as m
 
 A tester who did not write it then found that this holds for stored keys only. A left join to a `UNION ALL`, or without estimates to a subquery that computes its key, was
 still moved: 0.2 s before the fix, and no end in 20 s with it. The cast still failed.
+
+A second engineer, who did not write it, repeated both of those left joins, with no end in 12 s. A key that is computed in the `ON`, and `NOT EXISTS` with a further
+condition, took about a second or less.

@@ -18,3 +18,6 @@ while DuckDB's number is the right one. `(x * 100).round() / 100` rounds once.
 
 **Who tried to break it.** A tester who did not write it ran 22 expressions through Ibis and SQLAlchemy, before and after. The refusals took in means of
 integers and decimals: `t.id.mean().round(1)` and `func.sum(m) / func.avg(id)`, which is still refused. Divisions by a count, a sum of integers or a decimal are answered.
+
+A second engineer, who did not write it, checked the changed test. It asks for DuckDB's numbers on the same three queries, which is as strict as asking for their refusal.
+It and the one that is expected to fail ask for different numbers from the same SQL, so they cannot both pass.

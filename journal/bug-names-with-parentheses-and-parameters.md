@@ -12,4 +12,5 @@
 
 **Cost.** Such a statement is planned once more when its names differ. If its values were over 16 KiB, it must be prepared again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, swapped a view's columns under 30 prepared statements, described or not, with the parameter in several
+places and with columns that are named as its values would name them. Each was answered before the swap, and refused after it.

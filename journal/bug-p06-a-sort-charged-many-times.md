@@ -16,3 +16,5 @@ each attempt that lacked memory made them smaller still. Whether a large sort fa
 
 **Who tried to break it.** A tester who did not write it ran ten sorts, windows and self-joins over lengthened texts, of 3,000 and 30,000 rows, with budgets of 8 and 32 MiB.
 All agreed with DuckDB, about as fast as before. They passed before the fix too, so this shows only that it did no harm.
+
+A second engineer, who did not write it, ran the test's sort and eight more on two workers, with up to 60,000 rows and texts of up to 12 KB. All agreed with DuckDB.

@@ -12,4 +12,6 @@
 
 **Cost.** It relies on those projections sharing the union's schema. The test fails if a later DataFusion makes them otherwise.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared 900 random unions with DuckDB, by name and by position, in parentheses, CTEs and subqueries,
+with columns that some branches lack. The 515 that both answered agreed. Another 321 were refused, and each of the 24 that were looked at mixed a BOOLEAN with another
+type.

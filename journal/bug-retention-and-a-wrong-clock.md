@@ -36,3 +36,6 @@ before 1970. Each kept just the rows that it should. No clock was changed.
 Another put one of two workers two years ahead or behind, or it and the coordinator two years ahead. No row went that should have stayed.
 
 A tester who did not write it ran the case of the last ten seconds again on real nodes, and once more with a second wrong time after a restart. Both kept 101 rows of 101.
+
+A second engineer, who did not write it, restarted every node two hours ahead, 400 days behind and two years ahead, set the clocks right, and then eight years ahead. All
+101 rows stayed. A jump that lasts a day was not tried.

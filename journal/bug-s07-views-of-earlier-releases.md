@@ -20,3 +20,6 @@ The first of these used to ask that such a view go on lending a closed table, wh
 Format: an admin's view begins with a comment, and `backup.json` has one more list. Earlier releases read both. The first new table, view or grant after an upgrade costs one entry for each older view.
 
 **Who tried to break it.** A tester who did not write it upgraded clusters of `255d56e` and `490106c`, restored their backups, and opened and closed tables afterwards. No planted view, nor one over it, lent the closed table. Chains of views on open tables went on lending.
+
+A second engineer, who did not write it, checked the catalog's changed test. The old one asked for the leak. The new one asks only that nothing be lent, and
+`test_S07_a_restored_view_*` still asks that a view of an open table go on lending it.

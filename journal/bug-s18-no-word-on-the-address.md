@@ -14,4 +14,5 @@ The provider of `tests/clients/test_sign_in.py` sends no such claim, so its clus
 
 **Cost.** Everybody signs in again after the upgrade. With such a provider nobody can until the flag is given, and the refusal says so.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, signed in with an admin's address under 18 sets of claims, with and without the flag: NULL, numbers,
+lists, texts and other spellings. Only a true claim let one in, or with the flag a missing one.

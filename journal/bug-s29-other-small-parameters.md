@@ -14,4 +14,5 @@ before its dictionary is opened.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 1,380 parameters of twelve types, plain, in dictionaries and compressed, with huge lengths or a
+random byte changed. The coordinator lived, and stayed under 200 MiB. Some 60 made Arrow's reader panic, which was logged and did not end the node.

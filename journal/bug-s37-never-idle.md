@@ -12,4 +12,5 @@
 
 **Cost.** On so crowded a coordinator, a query is cut off when its token is revoked or its session expires.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, held 9,100 connections of a revoked token in a transaction, with a cursor, and in the middle of a
+message that came a byte at a time. In each case another user got all of 200 places 40 s later.

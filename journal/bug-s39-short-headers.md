@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, broke it by sending the same headers as trailers: 4,000 connections of 4 KB each took a coordinator of
+512 MiB to 1,300. With headers that were never finished, or long values from HTTP/2's table, it peaked at 515 to 540, its own code included.

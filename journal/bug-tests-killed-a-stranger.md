@@ -13,4 +13,5 @@ It is the likely cause: a killed process does not say who killed it.
 
 **Cost.** None. The engine is unchanged.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, gave a dead node the id of another process, in the harness and in `cluster.json`, and took the cluster
+down. That process lived. A paused node was still taken for alive.

@@ -12,6 +12,7 @@
 
 **Cost.** None. The engine is unchanged.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, did not try to repeat the crash, but checked the test of a RANGE below. It is as strict: its counts
+were DuckDB's in 100 runs of 100. In 182 more, DuckDB once gave a wrong number of rows.
 
 **Also.** Now and then DuckDB answers a RANGE over rows with no key wrongly, on one thread as on two. So `test_a_range_that_ends_before_its_row_*` in `tests/defects/test_plans.py` works the counts out itself.

@@ -22,3 +22,6 @@ become wrong. Newly refused were `SUM(y) AS y .. HAVING SUM(y)` beside a `NATURA
 tables by `USING`.
 
 After that: `j.id` of `(t RIGHT JOIN u USING (id)) j` was still the left side's, so such a join with a name is refused. `test_a_join_with_a_name_*` shows it.
+
+A second engineer, who did not write it, found each such named join refused. But with no name, `v JOIN (t RIGHT JOIN u USING (id)) USING (id)` was joined by the left
+side's key, and counted 17 rows for 50. A `FULL JOIN` was wrong likewise.
