@@ -9,11 +9,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{PUBLIC, Snapshot, View, staged_for};
+use ballpark_catalog::{PUBLIC, Snapshot, Table, View, staged_for};
 use ballpark_error::{Error, Result};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
@@ -190,6 +190,47 @@ fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
             && names.iter().any(|name| !snapshot.may_read(name) && view.lends(name, snapshot))
     });
     with_those_above(lending.map(|it| it.0).collect())
+}
+
+/// Before a table's columns are changed. A view's names are bound at each use, so one that has lost its column may come to
+/// mean the outer row's, and a new column may take a name over. A view that merely fails from then on misleads nobody.
+pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snapshot) -> Result<()> {
+    let mut altered = snapshot.clone();
+    altered.tables.insert(table.name.clone(), Arc::new(Table { schema: columns.clone(), ..table.clone() }));
+    let (mut names, mut rest) = (vec![&table.name], snapshot.views.iter().collect_vec());
+    while let Some(below) = names.pop() {
+        for (name, view) in rest.extract_if(.., |(_, view)| may_name(view, below)) {
+            if bindings(view, snapshot).zip(bindings(view, &altered)).is_some_and(|(now, then)| now != then) {
+                let view = if snapshot.may_read(name) { format!("the view {name}") } else { "a view".into() };
+                let advice = "replace or drop that first, and in it write each column with its table";
+                return Err(Error::user(
+                    "bad_sql",
+                    format!("{view} would come to mean other columns; {advice}"),
+                ));
+            }
+            names.push(name);
+        }
+    }
+    Ok(())
+}
+
+/// The columns of outer rows that it names, each time, and those that it joins by. `None` if it cannot be planned.
+fn bindings(view: &View, snapshot: &Snapshot) -> Option<Vec<String>> {
+    let within = Expansions { innermost: Some(view.clone()), ..Expansions::default() };
+    let plan = Names::within(Some(snapshot), within).plan(parse::view(&view.sql).ok()?).ok()?;
+    let mut found = Vec::new();
+    let note = |node: &LogicalPlan| {
+        if let LogicalPlan::Join(join) = node {
+            found.push(join.on.iter().map(|(left, right)| format!("{left} = {right}")).join(" AND "));
+        }
+        node.apply_expressions(|whole| {
+            whole.apply(|part| {
+                found.extend(matches!(part, Expr::OuterReferenceColumn(..)).then(|| part.to_string()));
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    };
+    plan.apply_with_subqueries(note).ok().map(|_| found)
 }
 
 struct Expanded(LogicalPlan);

@@ -16,6 +16,7 @@ use super::rows::{unchanged, writable};
 use super::{quoted, require_same, unsupported};
 use crate::sql::definitions::{declared, normalize, target};
 use crate::sql::shorthand::text_of;
+use crate::sql::views::require_same_bindings;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN old TO new, \
@@ -68,6 +69,9 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     let (fields, columns): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
     let sources = columns.iter().map(|value| value.as_ref()?.as_column()).collect_vec();
     becomes.schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
+    if becomes.schema != table.schema {
+        require_same_bindings(table, &becomes.schema, snapshot)?;
+    }
     for (role, column) in [("shard key", &mut becomes.shard_key), ("time column", &mut becomes.time_column)] {
         let advice = "make another table with CREATE TABLE AS";
         let needed = || Error::user("unsupported", format!("the {role} cannot be dropped; {advice}"));
