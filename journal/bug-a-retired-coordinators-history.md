@@ -11,11 +11,16 @@ workers and the catalog, which may be stopping too. One that is stopping takes n
 
 **Test.** `test_a_coordinator_that_is_stopped_leaves_its_history_once` in tests/defects/test_operations.py.
 
-**Cost.** One more request between nodes, and a stop takes up to 5 s longer if the others hang. With no other running, the rows stay in the folder, and the runbook says so.
+**Cost.** One more request between nodes, and a stop takes up to 5 s longer if the others hang. So it does if it must load them and the workers or the catalog are down.
 A backup has only the rows that are in the table.
 
-**What is left.** If it is stopped while no other is running, and then retired, `query_history` never gets those rows. No fix was tried. One would be to load them
-itself, within the same time limit, when nobody takes them. `test_a_coordinator_that_stops_last_*` in `tests/defects/test_remnants.py` is expected to fail.
+**With no other running.** The rows stayed in its folder then, and were lost if it was retired. Now it loads whatever nobody takes, within the same 5 s and under the same
+names. So such a stop adds a version to the catalog. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
+Nobody has tried to break this part yet.
+
+**What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. They also stay if it is the only coordinator and `query_history` is yet
+to be made, which the first reader or the first ten minutes do. Loading then was not tried: it would add a table to every short-lived cluster at its first stop.
+That case of `test_an_only_coordinator_*` is expected to fail.
 
 **Who tried to break it.** A tester who did not write it stopped one, two or all of three coordinators under load, also while the others were paused, and then
 retired one. Each of 2,414 answered queries was in the history once.

@@ -12,9 +12,13 @@
 
 **Cost.** Two more requests to a store for each folder above the files.
 
-**What is left.** An Iceberg table is sought only above a folder called `data`. Files that it keeps elsewhere, as under `write.data.path`, load as plain files if a pattern
-names them, with the rows that it has deleted. No fix was tried. Looking beside every folder would find those under the table's own, and nothing in a listing leads to the table from the rest.
-`test_the_files_of_an_iceberg_table_*` in `tests/defects/test_remnants.py` is expected to fail.
+**Outside `data`.** An Iceberg table was sought only above a folder called `data`, so files under another `write.data.path` still loaded, with deleted rows. Now any folder above
+a file is a table's if a metadata file and a manifest lie right in its `metadata`. That costs a third request for each folder, and plain files that were put inside a table's folder
+need `--format`. `test_the_files_of_an_iceberg_table_*` and `test_plain_files_load_beside_*` in `tests/defects/test_remnants.py` test it. Nobody has tried to break this part yet.
+
+**What is left.** Files that a table keeps outside its own folder altogether still load as plain files if a pattern names them. No folder above them leads to the table, and
+their bytes are those of a plain copy, which must load. Refusing by what a writer leaves in the footer was not tried: it would refuse such copies too.
+The case `elsewhere` of that first test is expected to fail.
 
 **Who tried to break it.** A second engineer, who did not write it, reached a Delta table's files by a link, which loaded them
 (bug-links-across-sources.md).

@@ -3,7 +3,7 @@
 //! It is an ordinary table, so it has copies, is backed up, and can grow to any size. But a load for each query
 //! would cost more than the query. So a coordinator appends to a file of its own, and loads that file every few
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
-//! A coordinator that is stopped may never be back, so it hands its files to another.
+//! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, BufRead, BufReader, Write as _};
@@ -206,39 +206,49 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    /// Comes after the last client has left. What nobody takes stays in this one's folder, for its next start.
+    /// Comes after the last client has left. What nobody takes is loaded. What cannot be stays in this one's folder,
+    /// for its next start.
     pub async fn hand_over_history(&self) {
         self.history_log.is_stopping.store(true, SeqCst);
         let others = self.others();
+        // The stop of a new cluster's only coordinator leaves the catalog as it was.
+        if others.is_empty() && !self.catalog.known().tables.contains_key(QUERY_HISTORY) {
+            return;
+        }
         let handing = async {
             let _loading = self.history_log.loading.lock().await;
             let history = self.history_log.clone();
             for path in blocking(move || Ok(history.seal()?)).await? {
                 let id = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-                match id.filter(|_| fs::metadata(&path).is_ok_and(|it| it.len() <= MOST_HANDED_BYTES)) {
+                let is_small = fs::metadata(&path).is_ok_and(|it| it.len() <= MOST_HANDED_BYTES);
+                let is_taken = match id.filter(|_| is_small) {
                     Some(id) => {
-                        self.hand_to_any(&others, HandOver { id, lines: fs::read(&path)?.into() }).await?
+                        self.hand_to_any(&others, HandOver { id, lines: fs::read(&path)?.into() }).await
                     }
-                    None => self.load_history_file(&path).await?,
+                    None => false,
+                };
+                if !is_taken {
+                    self.load_history_file(&path).await?;
                 }
                 fs::remove_file(path)?;
             }
             Ok::<_, Error>(())
         };
-        if !others.is_empty() && !matches!(timeout(HAND_OVER_WITHIN, handing).await, Ok(Ok(()))) {
+        if !matches!(timeout(HAND_OVER_WITHIN, handing).await, Ok(Ok(()))) {
             tracing::warn!(
                 "the last of the history of queries stays here until this coordinator is started again"
             );
         }
     }
 
-    async fn hand_to_any(&self, others: &[String], file: HandOver) -> Result<()> {
+    /// Says whether one took it.
+    async fn hand_to_any(&self, others: &[String], file: HandOver) -> bool {
         for other in others.iter().filter(|other| !self.peers.is_silent(other)) {
             if self.peers.call(other, &file).await.is_ok() {
-                return Ok(());
+                return true;
             }
         }
-        Err(Error::transient("unreachable", "no other coordinator is serving"))
+        false
     }
 
     pub fn record(&self, entry: HistoryEntry) {

@@ -144,6 +144,17 @@ pub fn has_files(folder: &str) -> Result<bool> {
     wait(store.list(Some(&key)).next()).transpose().map(|first| first.is_some()).map_err(failure)
 }
 
+/// The names of what a folder holds, without going through the folders under it.
+pub fn directly_in(folder: &str) -> Result<Vec<String>> {
+    if !is_remote(folder) {
+        let entries = fs::read_dir(folder).map_err(bad_file)?.flatten();
+        return Ok(entries.map(|entry| entry.file_name().to_string_lossy().into()).collect());
+    }
+    let (store, key) = store_of(folder)?;
+    let objects = wait(store.list_with_delimiter(Some(&key))).map_err(failure)?.objects;
+    Ok(objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect())
+}
+
 pub fn all_under(folder: &str) -> Result<Vec<File>> {
     under(folder, &|_| true)
 }

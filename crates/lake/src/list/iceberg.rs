@@ -28,6 +28,15 @@ pub fn is_at(place: &str) -> Result<bool> {
     Ok(!metadata_files(place)?.is_empty())
 }
 
+/// Stricter than [`is_at`], for a folder that nothing else suggests is a table's: a metadata file and a manifest lie
+/// right in its `metadata`.
+pub fn has_rows_at(place: &str) -> Result<bool> {
+    let folder = format!("{place}/metadata");
+    let names = folder::directly_in(&folder)?;
+    Ok(names.iter().any(|name| metadata_stem(name).is_some())
+        && names.iter().any(|name| name.ends_with(".avro")))
+}
+
 /// What comes before the ending, if this is the name of a metadata file.
 pub fn metadata_stem(place: &str) -> Option<&str> {
     METADATA.iter().find_map(|ending| place.strip_suffix(ending))

@@ -274,6 +274,7 @@ fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>
             // Whoever may read a file may not be allowed to list its neighbours.
             _ if delta::is_at(root).unwrap_or(false) => ("a Delta", root),
             Some((table, Ok(true))) => ("an Iceberg", table),
+            _ if iceberg::has_rows_at(root).unwrap_or(false) => ("an Iceberg", root),
             _ if folder::has_files(&format!("{root}/.hoodie")).unwrap_or(false) => ("a Hudi", root),
             _ => continue,
         };
