@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
+use ballpark_error::{Error, Result};
 use ballpark_storage::{SegmentId, SegmentInfo};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -143,6 +144,16 @@ pub struct Definition {
     pub schema: SchemaRef,
     pub shard_key: Option<usize>,
     pub time_column: Option<usize>,
+}
+
+impl Definition {
+    pub fn require_fit_time_column(&self) -> Result<()> {
+        let field = self.time_column.map(|column| self.schema.field(column));
+        let unfit = field.filter(|it| !(it.data_type().is_temporal() || it.data_type().is_integer()));
+        let Some((name, data_type)) = unfit.map(|it| (it.name(), it.data_type())) else { return Ok(()) };
+        let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
+        Err(Error::user("bad_schema", message))
+    }
 }
 
 /// A new segment, and where it has been synced.

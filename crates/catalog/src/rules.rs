@@ -19,7 +19,12 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::CreateView { name, view, or_replace: true } if let Some(old) = now.views.get(name) => {
             old.require_changeable(name, view.author())
         }
-        Change::CreateTable(Definition { name, .. }) | Change::CreateView { name, .. } => {
+        Change::CreateTable(table @ Definition { name, .. }) => {
+            require_table_name(name)?;
+            table.require_fit_time_column()?;
+            now.require_unused(name)
+        }
+        Change::CreateView { name, .. } => {
             require_table_name(name)?;
             now.require_unused(name)
         }

@@ -156,15 +156,25 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
     tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
-    // Earlier releases allowed some names that are refused now.
+    // Earlier releases allowed some names and time columns that are refused now.
     let mut names = names.to_vec();
     for table in tables.iter_mut().filter(|table| require_table_name(&table.definition.name).is_err()) {
         let suffix = if is_staging(&table.definition.name) { "restored" } else { "(restored)" };
-        let name = format!("{} {suffix}", table.definition.name);
+        let mut name = format!("{} {suffix}", table.definition.name);
+        if require_table_name(&name).is_err() {
+            name = format!("{name:.100} {:016x} {suffix}", xxh3_64(name.as_bytes()));
+        }
         let old = std::mem::replace(&mut table.definition.name, name.clone());
         names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
         let readers = closed.remove(&old);
         closed.extend(readers.map(|readers| (name, readers)));
+    }
+    for table in tables.iter_mut().map(|table| &mut table.definition) {
+        if let Err(error) = table.require_fit_time_column() {
+            let warning = format!("{} is restored with no time column: {error}", table.name);
+            eprintln!("warning: {}", super::printable_lines(warning));
+            table.time_column = None;
+        }
     }
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
@@ -178,7 +188,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
 
     // Before any rows, so that what was closed is never open.
     if names.is_empty() {
-        client.ask_any_with(Method::PUT, &["access"], |request| request.json(&access)).await?;
+        client.put(&["access"], &access).await?;
         // A cluster that is closed by default takes none of those grants, and its default readers may be others.
         for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
             closed.entry(name.clone()).or_insert_with(|| readers.clone());
@@ -186,7 +196,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     }
     closed.retain(|name, _| names.is_empty() || names.contains(name));
     if !closed.is_empty() {
-        client.ask_any_with(Method::PUT, &["access", "readers"], |request| request.json(&closed)).await?;
+        client.put(&["access", "readers"], &closed).await?;
     }
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
@@ -196,9 +206,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             close_views(client, asking).await?,
             "it reads something of this cluster's own that is closed",
         );
-        let reply =
-            client.ask_any_with(Method::PUT, &["access", "placeholders"], |request| request.json(&views));
-        held = reply.await?.json().await.map_err(Error::bug)?;
+        held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
     }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
@@ -223,7 +231,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         let all = table.receipts.chunks(RECEIPTS_AT_ONCE).map(|some| ReceiptsToRestore::Any(some.into()));
         for receipts in Vec::from_iter(former.chain(all)) {
             let path = ["loads", &load_id, "receipts"];
-            client.ask_any_with(Method::PUT, &path, |request| request.json(&receipts)).await?;
+            client.put(&path, &receipts).await?;
         }
         let load = Load {
             table: definition.name.clone(),
@@ -313,8 +321,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
 }
 
 async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {
-    let reply = client.ask_any_with(Method::PUT, &["access", "views"], |request| request.json(&views));
-    reply.await?.json().await.map_err(Error::bug)
+    client.put(&["access", "views"], &views).await?.json().await.map_err(Error::bug)
 }
 
 fn warn_closed(views: BTreeSet<String>, why: &str) {

@@ -244,26 +244,32 @@ impl Client {
 
     /// Sends a request that is safe to repeat to one coordinator after another, until one answers.
     pub(super) async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Response> {
-        self.ask_any_with(method, path, |request| request).await
-    }
-
-    /// The same, for a request that `complete` adds to.
-    pub(super) async fn ask_any_with(
-        &self,
-        method: Method,
-        path: &[&str],
-        complete: impl Fn(RequestBuilder) -> RequestBuilder,
-    ) -> Result<Response> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();
             let patience = SILENCE * (1 << (failures / self.coordinators.len()));
-            let request = complete(self.request(coordinator, method.clone(), path));
+            let request = self.request(coordinator, method.clone(), path);
             let reply = timeout(patience, send(coordinator, request)).await;
             failures += 1;
             match reply.unwrap_or_else(|_| Err(coordinator.silent())) {
                 Err(error) if error.is_transient() && failures < self.first_attempts() => {
                     coordinator.note_failure();
+                }
+                reply => return reply,
+            }
+        }
+    }
+
+    /// For what may be repeated, and may take any time.
+    pub(super) async fn put(&self, path: &[&str], body: &impl serde::Serialize) -> Result<Response> {
+        let mut failures = 0;
+        loop {
+            let coordinator = self.choose();
+            let request = self.request(coordinator, Method::PUT, path).json(body);
+            failures += 1;
+            match self.while_alive(coordinator, send(coordinator, request)).await {
+                Err(error) if error.is_transient() && failures < self.first_attempts() => {
+                    coordinator.note_failure()
                 }
                 reply => return reply,
             }

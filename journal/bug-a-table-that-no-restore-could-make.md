@@ -1,0 +1,16 @@
+# A backup held a table that no restore could make
+
+**How it showed.** After `CREATE TABLE events (day VARCHAR, ..) WITH (time_column = day)`, every backup succeeded, and its restore stopped at that table, before the later ones and all views.
+So did one after a table had been given a name of 70,000 characters.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A restore makes each table by a load. A load refuses such a time column, and has the name in its URL. `CREATE TABLE` checked neither.
+
+**Fix.** The catalog refuses both, by the rules that a load uses. Such a table that exists already is restored with no time column, and a warning, or under a shortened name.
+
+**Test.** `test_no_table_is_made_that_a_restore_could_not_make` and `test_such_a_table_of_an_earlier_release_is_restored` in `tests/defects/test_operations.py`.
+
+**Cost.** Those refusals. A new name has at most 4,096 bytes.
+
+**Who tried to break it.** Nobody yet.
