@@ -6,12 +6,14 @@
 
 **Cause.** A coordinator that finds itself cut off drops a change at any point, and only the words of its error said so.
 
-**Fix.** The code is `outcome_unknown`, and it is not transient. `catalog_full` leaves the same doubt, and has the same codes in those two protocols.
+**Fix.** Once the commit has begun, the code is `outcome_unknown`. `catalog_full` leaves the same doubt, and has the same codes in those two protocols. Before that it is `cut_off`, which now means that nothing was changed.
 
-**Test.** `test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off` in `tests/clients/test_terminal.py`, which asked for `cut_off` before.
+The first fix gave every such change `outcome_unknown`, and not as transient. The checker of promises found on seed 1 that a valid DELETE was so refused for good, though it had never read a row.
 
-**Cost.** A change that had not begun to commit is in doubt too.
+**Test.** `test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off` in `tests/clients/test_terminal.py` has both cases.
+
+**Cost.** None.
 
 **Who tried to break it.** A second engineer, who did not write it, counted up by UPDATEs over HTTP, PostgreSQL and Flight SQL through nine pauses of workers,
 coordinators and the catalog, and looked after each. Of 15 errors, nine said that the outcome was unknown, and four of those had committed. None of the other six had. The
-changed test was checked too, and asks more than before.
+changed test was checked too, and asks more than before. That was the first fix. Nobody yet has tried the second.

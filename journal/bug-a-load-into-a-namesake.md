@@ -15,3 +15,4 @@
 **Who tried to break it.** A tester who did not write it tried 14 names by `load`, in parts, with `--replace` and from Python. Capitals, quotes and `public.` were
 refused, and a restore brought back both of two namesakes. `ballpark.public.orders` still made a second table.
 Another tester who did not write it tried 15 names, with and without `--replace`. Capitals and `public.` were refused. `"Mixed"` in its quotes, `"public"."orders"` and `ballpark.public.orders` still made a second table.
+A third found that a name in backticks did. It is refused too now, in the same test.

@@ -21,3 +21,4 @@ But a source that was named the second time through `..` or a symbolic link coun
 A second engineer, who did not write it, found the rows in once through links to folders, `..` and patterns under a link. But following folders broke `<(cat file)` and
 `/dev/fd/0`, whose real path has the process's id: the same command counted twice. So did a second run by a link to the file itself, by `file://`, by a pattern for the
 folder, or with the files in another order.
+A path that leads into `/proc` now stays as it was written: `test_a_long_load_from_a_numbered_pipe_*`. Those others are other commands, and so other loads, as the manual has it.

@@ -14,9 +14,9 @@ Correcting, replacing and renaming already took an admin.
 **Test.** `test_a_loader_cannot_widen_a_view_*` and `test_a_loader_has_no_other_way_*` in `tests/defects/test_sharing.py`.
 
 **Cost.** Availability: such loads are refused until an admin changes the grants, as the refusal advises. That is so even where the table could
-not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made, or by a load then under way, count.
+not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made count.
 
-**What is left.** A loader's rights are checked only as a load begins. So one whose rows are still arriving when the view is made widens it, and the loader decides how long
-they take. No fix was tried. It would be to check again in the commit. `test_a_load_that_began_before_*` in `tests/defects/test_remnants.py` is expected to fail.
+**A sibling.** A loader's rights were checked only as a load began, and the loader decides how long its rows take to come. They are now checked again just before
+the commit, for `INSERT` too. `test_a_load_that_began_before_*` in `tests/defects/test_remnants.py` shows it. Nobody has yet tried to break that.
 
 **Who tried to break it.** A third engineer, who did not write it, named the table in the view in 18 ways, of which nine are accepted, and as a loader tried inserts and loads under other spellings, a rename, a view in its place, the loader's own view as the filter, and a closed view between. No view showed more.

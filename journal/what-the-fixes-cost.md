@@ -45,3 +45,12 @@ so an upgrade stops all nodes and starts them again. Resume tokens and console s
 **Availability, since `490106c`.** A new cluster must be founded with `--new-cluster`, and coordinators need the catalog's key. One of two hosts that has lost its catalog waits for both.
 A copied or moved folder of `cluster up` must first be started whole, and `cluster restart` is refused while it would stop the answers. A PostgreSQL transaction that never commits loses the tables that it made.
 The checksums on spills and large answers were not timed.
+
+**Since `7220d6e`.** No format's number changed. `backup.json` and an entry of receipts each have a new field, which earlier releases pass over. An export is sealed, so this release's `export` needs a coordinator of this release.
+
+- A view of an earlier release lends nothing closed until it is replaced, and a change of columns that would alter a view's meaning is refused.
+- One side of a join without an equality must fit in memory. A `*` of one table has at most 2,500 columns.
+- A picked row that shows no key has no interval, so its query runs to the exact answer.
+- An exact-only query that has been among more than eight long ones keeps the lowest priority, and is up to seven times slower on cores that something else fills.
+- After a shutdown of over an hour, rows expire later by as long, until the nodes have run for a day.
+- Some input that was guessed at is refused: a file whose delimiter only its values suggest, a retention with no unit, and some divisors in SQLAlchemy.

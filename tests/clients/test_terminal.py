@@ -10,6 +10,7 @@ import ballpark
 import pexpect
 import psutil
 import pyte
+import pytest
 from conftest import BINARY, BY_REGION, KINDS, LOPSIDED, eventually, require_estimate
 
 
@@ -126,14 +127,20 @@ def test_a_query_leaves_a_coordinator_that_is_cut_off(cluster, means):
     assert list(map(tuple, json.loads(program.stdout.readlines()[-1])["rows"])) == means
 
 
-def test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off(cluster, table):
+@pytest.mark.parametrize(
+    "change, code, advice",
+    [("DELETE FROM {} WHERE id = 5", "cut_off", "nothing was changed"), ("DELETE FROM {}", "outcome_unknown", "look before")],
+)
+def test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off(cluster, table, change, code, advice):
+    """The second needs no worker until it has committed."""
     cluster.sql(f"CREATE TABLE {table} AS SELECT id FROM sales WHERE id < 10")
-    body = json.dumps({"sql": f"DELETE FROM {table} WHERE id = 5"}).encode()
+    body = json.dumps({"sql": change.format(table)}).encode()
     request = urllib.request.Request(f"{cluster.urls[0]}/v1/query", body, {"Authorization": f"Bearer {cluster.token}"})
     with cluster.paused("worker"), cluster.paused("coordinator-1"), urllib.request.urlopen(request) as reply:
         *_, last = map(json.loads, itertools.islice(reply, 40))
-    assert last["error"]["code"] == "outcome_unknown" and not last["error"]["transient"]
-    assert "cut off" in last["error"]["message"] and "look before" in last["error"]["message"]
+    assert last["error"]["code"] == code and last["error"]["transient"]
+    assert "cut off" in last["error"]["message"] and advice in last["error"]["message"]
+    assert code != "cut_off" or cluster.sql(f"SELECT COUNT(*) FROM {table}") == [[10]]
 
 
 def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):

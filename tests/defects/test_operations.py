@@ -321,3 +321,60 @@ def test_a_copy_of_a_cluster_does_not_replace_a_later_backup_of_its_original(up,
         copy.down()
     original.manage("restart")
     original.run("backup", folder)
+
+
+def test_no_table_is_made_that_a_restore_could_not_make(up):
+    cluster = up("--workers 2")
+    for statement, reason in [
+        ("CREATE TABLE t (day VARCHAR) WITH (time_column = day)", "use a date, timestamp or integer"),
+        (f"CREATE TABLE {'t' * 70_000} (id BIGINT)", "at most 4,096 bytes"),
+    ]:
+        with pytest.raises(Refused, match=reason):
+            cluster.sql(statement)
+
+
+@pytest.mark.parametrize("edit", [{"time_column": 0}, {"name": "a" * 70_000}], ids=["time column", "name"])
+def test_such_a_table_of_an_earlier_release_is_restored(up, edit):
+    cluster = up("--workers 2")
+    cluster.load("a", "SELECT '2026-01-01' AS day")
+    cluster.load("b", ids(0, 10))
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((file := folder / "backup.json").read_text())
+    del listed["checksum"]
+    listed["tables"][0].update(edit)
+    file.write_text(json.dumps(listed))
+    restored = up("--workers 2")
+    restored.run("restore", folder)
+    assert {table["name"][0]: table["rows"] for table in status(restored)["tables"]} == {"a": 1, "b": 10}
+
+
+def test_a_restore_waits_for_a_step_that_takes_long(up):
+    """As holding the places of some hundreds of views does."""
+    cluster, restored = up("--workers 1"), up("--workers 1")
+    cluster.load("t", ids(0, 10))
+    cluster.sql("CREATE VIEW v AS SELECT * FROM t")
+    cluster.run("backup", folder := cluster.folder / "backup")
+
+    def at_its_load(_, path):
+        time.sleep(7 if path.endswith("/placeholders") else 0)
+        return "/t/load" in path
+
+    with held(restored, "restore", folder, at=at_its_load) as (restore, release):
+        release()
+        assert restore.wait(60) == 0, restore.stdout.read()
+    assert restored.sql("SELECT COUNT(*) FROM v") == [[10]]
+
+
+def test_a_load_id_leads_no_loader_to_a_table_that_is_closed_to_them(up):
+    cluster = up("--workers 1")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.load("payroll", "SELECT 7000 AS salary", "--load-id 2026-01")
+    rows = stream(cluster.duckdb.sql("SELECT 1 AS salary").to_arrow_table())
+    claims = ["id_is_random=true", "id_is_random=true&since=999999&staging=0123456789ab"]
+    for at, claim in enumerate([*claims, *(f"table_id={n}" for n in range(1, 20))]):
+        try:
+            cluster.http("POST", f"/v1/tables/t{at}/load?load_id=2026-01&{claim}", rows, cluster.tokens["loader"])
+        except Refused as refusal:
+            assert "payroll" not in str(refusal), claim
+        cluster.sql(f"DROP TABLE IF EXISTS t{at}")
+    assert [it["name"] for it in status(cluster)["tables"] if "payroll" in it["name"]] == ["payroll"]

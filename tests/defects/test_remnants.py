@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import json
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import psycopg
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import Refused, eventually
 from test_durability import count
@@ -224,7 +226,6 @@ def test_a_table_is_found_by_the_unquoted_name_that_made_it_whatever_its_capital
     expect_an_answer(cluster, "SELECT * FROM Été")
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     cluster = up("--workers 2 --coordinators 2")
     asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
@@ -235,6 +236,24 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     cluster.manage("stop", "coordinator-1")
     cluster.start("coordinator-0")
     cluster.run("retire", "coordinator-1")
+    rows = cluster.sql(asked)
+    expect(rows == [[1]], rows)
+
+
+@pytest.mark.parametrize("has_table", [True, pytest.param(False, marks=pytest.mark.xfail(raises=StillOpen))])
+def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
+    """One that replaces it has none of its files."""
+    cluster = up("--workers 2")
+    asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
+    cluster.sql("SELECT 1")
+    if has_table:
+        eventually(lambda: isinstance(ask(cluster, asked), list))
+    cluster.sql("SELECT 4242")
+    cluster.manage("stop", "coordinator-0")
+    shutil.rmtree(Path(cluster.nodes["coordinator-0"]["data_dir"]) / "history", ignore_errors=True)
+    cluster.start("coordinator-0")
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, asked), list))
     rows = cluster.sql(asked)
     expect(rows == [[1]], rows)
 
@@ -275,18 +294,27 @@ def test_an_earlier_releases_restore_gets_past_a_retention_with_no_unit(up):
     assert cluster.sql("SELECT x FROM b") == [[1]]
 
 
-@pytest.mark.xfail(raises=StillOpen)
-def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(up, tmp_path):
+@pytest.mark.parametrize("files", ["n/t/files", pytest.param("elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
+def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(up, tmp_path, files):
     cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
-    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/n/t/files"})
+    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/{files}"})
     table.append(old), table.overwrite(new)
-    assert len(list(tmp_path.glob("n/t/files/*.parquet"))) == 2
-    if cluster.run("load", "t", tmp_path / "n/t/files/*.parquet", check=False).returncode == 0:
+    assert len(list(tmp_path.glob(f"{files}/*.parquet"))) == 2
+    if cluster.run("load", "t", tmp_path / f"{files}/*.parquet", check=False).returncode == 0:
         rows = cluster.sql("SELECT n FROM t")
         expect(rows == [[7]], rows)
 
 
-@pytest.mark.xfail(raises=StillOpen)
+def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(up, tmp_path):
+    cluster, lake = up("--workers 1"), tmp_path / "lake"
+    (lake / "files").mkdir(parents=True), (lake / "metadata").mkdir()
+    pq.write_table(pa.table({"n": [7]}), lake / "files/a.parquet")
+    (lake / "metadata/a.metadata.json").write_text("{}")
+    iceberg(lake / "metadata").create_table("n.t", pa.schema({"n": pa.int64()})).append(pa.table({"n": [1]}))
+    cluster.run("load", "t", lake / "files")
+    assert cluster.sql("SELECT n FROM t") == [[7]]
+
+
 def test_renaming_a_column_of_the_table_that_a_view_filters_by_does_not_widen_it(up):
     cluster = with_payroll(up)
     cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
@@ -297,7 +325,22 @@ def test_renaming_a_column_of_the_table_that_a_view_filters_by_does_not_widen_it
     expect("7654321" not in str(reply), reply)
 
 
-@pytest.mark.xfail(raises=StillOpen, strict=False)
+def test_no_change_of_columns_makes_a_view_mean_others(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept, 1 AS spare, 2 AS other")
+    cluster.sql("CREATE VIEW everything AS SELECT * FROM shared")
+    for select, change in [
+        ("* FROM payroll WHERE dept IN (SELECT dept FROM everything)", "DROP COLUMN dept"),
+        ("pay FROM payroll NATURAL JOIN shared", "RENAME COLUMN dept TO team"),
+        ("* FROM payroll WHERE EXISTS (SELECT 1 FROM shared WHERE spare = pay)", "ADD COLUMN pay BIGINT"),
+    ]:
+        cluster.sql(f"CREATE OR REPLACE VIEW v AS SELECT {select}")
+        with pytest.raises(Refused, match="view v would come to mean other columns"):
+            cluster.sql(f"ALTER TABLE shared {change}")
+        for harmless in ["RENAME COLUMN other TO extra", "DROP COLUMN extra", "ADD COLUMN other BIGINT"]:
+            cluster.sql(f"ALTER TABLE shared {harmless}")
+
+
 def test_a_load_that_began_before_a_view_was_made_does_not_widen_it(up):
     cluster = with_payroll(up)
     loader = cluster.tokens["loader"]

@@ -631,7 +631,7 @@ def test_a_load_makes_no_second_table_of_a_name_that_is_quoted_as_sql_needs_it(u
     cluster = up("--workers 1")
     file = parquet(cluster, "a.parquet", ids(0, 5))
     cluster.run("load", "Mixed", file)
-    for name in ['"Mixed"', '"public"."Mixed"', 'ballpark.public."Mixed"']:
+    for name in ['"Mixed"', "`Mixed`", '"public"."Mixed"', 'ballpark.public."Mixed"']:
         assert "load into Mixed" in cluster.run("load", name, file, check=False).stderr
     assert tables(cluster) == {"Mixed": 5}
 
@@ -644,4 +644,18 @@ def test_a_long_load_that_is_run_again_by_another_path_adds_nothing(up, path):
     with held(cluster, "load", "t", source, *flags, at=publishing) as (_, release):
         release(reply=False)
     cluster.run("load", "t", path, *flags, cwd=cluster.folder)
+    assert tables(cluster) == {"t": 300_000}
+
+
+def test_a_long_load_from_a_numbered_pipe_that_is_run_again_adds_nothing(up, monkeypatch):
+    cluster = up("--workers 2")
+    cluster.duckdb.execute(f"COPY (SELECT range AS id, md5(range::TEXT) FROM range(300000)) TO '{cluster.folder}/big.csv'")
+    (script := cluster.folder / "piped").write_text(f'#!/bin/bash\nexec {BINARY} "$@" <(cat {cluster.folder}/big.csv)\n')
+    script.chmod(0o755)
+    words = "load", "t", "--checkpoint-every", 1, "--format", "csv"
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.BINARY", script), patch.setattr("test_durability.BINARY", script)
+        with held(cluster, *words, at=publishing) as (_, release):
+            release(reply=False)
+        cluster.run(*words)
     assert tables(cluster) == {"t": 300_000}

@@ -145,7 +145,7 @@ impl Gateway {
         let mut audit = self.audit(caller, "load", &table);
         let loading = async {
             self.require_loader(caller, &table).await?;
-            self.coordinator.load(request, rows).await
+            self.coordinator.load(LoadRequest { writer: Some(caller.clone()), ..request }, rows).await
         };
         let advice = "send the load to another under the same id, and it will count once";
         let (outcome, caller) =

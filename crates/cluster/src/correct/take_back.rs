@@ -55,7 +55,7 @@ impl Coordinator {
     /// The present name and the id of the table that has had the load. If none has, none will, though its commit was under way.
     async fn withdraw(&self, table: &str, load_id: &str) -> Result<Option<(String, u64)>> {
         let find = |now: &Snapshot| {
-            let name = self.name_now(table, None, (load_id, true), now);
+            let name = self.name_now(table, None, (load_id, true), None, now);
             self.catalog.receipt(&name, load_id)?;
             now.tables.get(&name).map(|table| (name, table.id))
         };

@@ -53,7 +53,7 @@ pub use self::request::LoadRequest;
 pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;
 pub(crate) use self::spool::{from_ipc, to_ipc};
-use crate::Coordinator;
+use crate::{Caller, Coordinator};
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
 const MOST_LOADS_AT_ONCE: usize = 32;
@@ -138,8 +138,8 @@ impl Coordinator {
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
         request.table_id = self.table_loaded(&request.table, &id, request.since).or(request.table_id);
-        request.table =
-            self.name_now(&request.table, request.table_id, (&id, request.id_is_random), &snapshot);
+        let (writer, identity) = (request.writer.as_ref(), (id.as_str(), request.id_is_random));
+        request.table = self.name_now(&request.table, request.table_id, identity, writer, &snapshot);
         if !id.starts_with(crate::Backup::LOAD_ID) {
             request.require_no_namesake(&snapshot)?;
         }
@@ -176,6 +176,7 @@ impl Coordinator {
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
+            self.require_writer(request.writer.as_ref(), &request.table)?;
             before_commit();
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
@@ -202,18 +203,27 @@ impl Coordinator {
     }
 
     /// A load that is sent again must be found in its table, even if that has been renamed since it went in.
-    /// One that created its table knew no `table_id`.
+    /// One that created its table knew no `table_id`. The writer may say anything, so only their own tables are searched.
     pub(crate) fn name_now(
         &self,
         name: &str,
         table_id: Option<u64>,
         (load_id, is_random): (&str, bool),
+        writer: Option<&Caller>,
         snapshot: &Snapshot,
     ) -> String {
         let mut tables =
             snapshot.tables.values().filter(|table| table_id.map_or(is_random, |id| id == table.id));
-        let has_it = tables.find(|table| self.catalog.receipt(&table.name, load_id).is_some());
+        let has_it = tables.find(|table| {
+            self.catalog.receipt(&table.name, load_id).is_some()
+                && self.require_writer(writer, &table.name).is_ok()
+        });
         has_it.map_or(name, |table| &table.name).into()
+    }
+
+    fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
+        let now = self.catalog.known();
+        writer.map_or(Ok(()), |writer| ballpark_plan::require_writable(table, &writer.sight_of(&now, &now)))
     }
 
     /// Returns the rows' digest.

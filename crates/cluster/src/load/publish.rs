@@ -40,7 +40,7 @@ pub enum Replacing {
 
 impl Coordinator {
     /// Like a load, it counts once however often it is repeated.
-    pub async fn publish(&self, table: &str, request: Publish) -> Result<Loaded> {
+    pub async fn publish(&self, table: &str, request: Publish, writer: &Caller) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
         let Publish {
             staging,
@@ -60,7 +60,7 @@ impl Coordinator {
         });
         let staging = staging_name(table, &staging);
         let table_id = self.table_loaded(table, &load_id, since).or(table_id);
-        let table = &self.name_now(table, table_id, (&load_id, id_is_random), &snapshot);
+        let table = &self.name_now(table, table_id, (&load_id, id_is_random), Some(writer), &snapshot);
         let publishing = async {
             self.require_hosts(&snapshot)?;
             let publication = Publication {

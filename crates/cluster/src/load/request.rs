@@ -9,6 +9,7 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
 
 use super::digest::FORMER_NAME;
+use crate::Caller;
 use crate::access::history::require_history_columns;
 
 #[derive(Clone)]
@@ -37,6 +38,8 @@ pub struct LoadRequest {
     pub part_of: Option<String>,
     /// The columns that its table had when a statement matched the rows to them by their order. It must still have those.
     pub planned: Option<SchemaRef>,
+    /// Whoever must still be allowed to write the table once the rows have come. `None` for the cluster itself.
+    pub writer: Option<Caller>,
 }
 
 impl Default for LoadRequest {
@@ -55,6 +58,7 @@ impl Default for LoadRequest {
             files,
             new_files_only,
             files_seen: None,
+            writer: None,
             staging,
             part_of: None,
             planned: None,
@@ -96,7 +100,7 @@ impl LoadRequest {
             !readers.contains_key(name) && readers.get(other).is_some_and(|it| !it.contains(PUBLIC))
         };
         let loosely = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"').to_owned();
-        let mut meanings = ballpark_plan::name_in_sql(name).into_iter().chain([loosely]);
+        let mut meanings = ballpark_plan::name_in_sql(&name.replace('`', "\"")).into_iter().chain([loosely]);
         let Some(in_sql) = meanings.find(|it| !exists(name) && (exists(it) || is_closed(it))) else {
             return Ok(());
         };
@@ -114,14 +118,8 @@ impl LoadRequest {
         require_history_columns(&self.table, Some(&schema))?;
         let shard_key = column(&schema, "shard key", &self.shard_key)?;
         let time_column = column(&schema, "time column", &self.time_column)?;
-        if let Some(field) = time_column.map(|column| schema.field(column))
-            && !(field.data_type().is_temporal() || field.data_type().is_integer())
-        {
-            let (name, data_type) = (field.name(), field.data_type());
-            let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
-            return Err(Error::user("bad_schema", message));
-        }
-        Ok(Definition { name: self.table.clone(), schema, shard_key, time_column })
+        let table = Definition { name: self.table.clone(), schema, shard_key, time_column };
+        table.require_fit_time_column().map(|()| table)
     }
 
     /// The table's definition, if this load says nothing against it.

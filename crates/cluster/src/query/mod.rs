@@ -252,6 +252,7 @@ impl Coordinator {
             interest,
             replanned: None,
             outer: None,
+            caller: caller.clone(),
         };
         let query = match planning {
             None => {

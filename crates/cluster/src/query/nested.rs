@@ -101,6 +101,7 @@ impl Run {
             interest: Default::default(),
             replanned: None,
             outer: Some(Outer { block, reports: reports.clone() }),
+            caller: self.caller.clone(),
         };
         (run, feed)
     }

@@ -26,7 +26,7 @@ use super::waiting::ESTRANGED;
 use super::{QueryRequest, State};
 use crate::pool::Priority;
 use crate::reachability::Verdict;
-use crate::{Coordinator, exact};
+use crate::{Caller, Coordinator, exact};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_WAIT: Duration = Duration::from_millis(500);
@@ -34,6 +34,7 @@ const LEAST_WAIT: Duration = Duration::from_millis(500);
 pub(super) struct Run {
     pub coordinator: Arc<Coordinator>,
     pub request: QueryRequest,
+    pub caller: Caller,
     pub snapshot: Arc<Snapshot>,
     /// The priority of this query until it is usable.
     pub urgent: Priority,
@@ -110,14 +111,7 @@ impl Run {
                     .await
                     .map(Some),
                 Query::Writes(write) => {
-                    let coordinator = self.coordinator.clone();
-                    let advice = "this may have taken effect, so look before you run it on another";
-                    let writing = coordinator.unless_cut_off(self.write(&write, timeout, has_client), advice);
-                    // It may have been dropped in its commit, and a client would take a transient error for leave to repeat it.
-                    let outcome = writing.await.map_err(|error| match error.code.as_str() {
-                        "cut_off" => Error::user("outcome_unknown", error.message),
-                        _ => error,
-                    })?;
+                    let outcome = self.write(&write, timeout, has_client).await?;
                     Ok(Some(Ending::Exact(lines("result", [outcome]))))
                 }
             }

@@ -54,6 +54,26 @@ impl Run {
             ));
         }
         let coordinator = self.coordinator.clone();
+        let commits = Arc::new(AtomicBool::new(matches!(write, Write::Define { .. })));
+        let changing = self.change(write, timeout, &commits, has_client);
+        match coordinator.unless_cut_off(changing, "nothing was changed, so run this on another").await {
+            Err(error) if error.code == "cut_off" && commits.load(Relaxed) => {
+                let advice = "this may have taken effect, so look before you run it on another";
+                Err(Error::transient("outcome_unknown", coordinator.cut_off(advice).message))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Unless `commits` is set, dropping this changes nothing.
+    async fn change(
+        &mut self,
+        write: &Write,
+        timeout: Option<Duration>,
+        commits: &Arc<AtomicBool>,
+        has_client: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<String> {
+        let coordinator = self.coordinator.clone();
         match write {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
@@ -63,10 +83,13 @@ impl Run {
                 .map(|()| outcome.clone())
                 .map_err(with_advice),
             Write::Correct(plan) => {
-                let besides = Besides { has_client: Some(Arc::new(has_client)), ..Besides::default() };
-                let commits = besides.commits.clone();
+                let besides = Besides {
+                    has_client: Some(Arc::new(has_client)),
+                    commits: commits.clone(),
+                    ..Besides::default()
+                };
                 let correcting = coordinator.correct(plan, besides);
-                let rows = self.unless_overdue(timeout, &commits, correcting).await.map_err(with_advice)?;
+                let rows = self.unless_overdue(timeout, commits, correcting).await.map_err(with_advice)?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {
@@ -81,8 +104,8 @@ impl Run {
                     rows = self.select(rows, &has_client) => rows?,
                     error = overdue => return Err(error),
                 };
-                let loaded =
-                    self.store(table, rows, *creates, timeout, has_client).await.map_err(with_advice)?;
+                let storing = self.store(table, rows, *creates, commits, has_client);
+                let loaded = self.unless_overdue(timeout, commits, storing).await.map_err(with_advice)?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
@@ -108,20 +131,16 @@ impl Run {
         table: &Definition,
         rows: RecordBatch,
         creates: bool,
-        timeout: Option<Duration>,
+        commits: &AtomicBool,
         has_client: impl Fn() -> bool,
     ) -> Result<u64> {
-        let commits = AtomicBool::new(false);
-        let while_in_reach = async {
-            loop {
-                tokio::select! {
-                    loaded = self.append(table, rows.clone(), creates, || commits.store(true, Relaxed)) => return loaded,
-                    () = until(|| !has_client() && !commits.load(Relaxed)) => tracing::info!("its client is out of reach"),
-                }
-                until(&has_client).await;
+        loop {
+            tokio::select! {
+                loaded = self.append(table, rows.clone(), creates, || commits.store(true, Relaxed)) => return loaded,
+                () = until(|| !has_client() && !commits.load(Relaxed)) => tracing::info!("its client is out of reach"),
             }
-        };
-        self.unless_overdue(timeout, &commits, while_in_reach).await
+            until(&has_client).await;
+        }
     }
 
     /// A commit is never cut short, so `timeout` always means that nothing changed.
@@ -157,6 +176,7 @@ impl Run {
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
             load_id: self.request.load_id.clone(),
             schema: if creates { table.schema.clone() } else { rows.schema() },
+            writer: Some(self.caller.clone()),
             planned: (!creates).then(|| table.schema.clone()),
             ..LoadRequest::default()
         };

@@ -221,10 +221,12 @@ impl Courier<'_> {
 }
 
 /// Of a pattern, only the folders before it can be followed. The file itself may be a pipe, and so is not.
+/// Nor is `/dev/fd`, which leads to another folder of `/proc` in each run.
 fn from_anywhere(source: &str) -> String {
     let real = |path: PathBuf| {
         let folder = path.ancestors().find(|it| it.is_dir())?;
-        let real = folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?);
+        let real = folder.canonicalize().ok().filter(|real| !real.starts_with("/proc"))?;
+        let real = real.join(path.strip_prefix(folder).ok()?);
         Some(real.components().collect::<PathBuf>().to_string_lossy().into())
     };
     let local = std::path::absolute(source).ok().filter(|_| !source.contains("://"));

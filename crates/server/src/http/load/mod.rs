@@ -169,7 +169,7 @@ async fn publish(
         if request.replacing.is_some() {
             caller.require(Role::Admin, "replace rows")?;
         }
-        gateway.coordinator.publish(&table, request).await
+        gateway.coordinator.publish(&table, request, &caller).await
     };
     let advice = "send the load to another under the same id, and it will count once";
     let publishing = gateway.coordinator.unless_cut_off(publishing, advice);
