@@ -9,10 +9,12 @@
 **Fix.** The number that they mean is not DuckDB's for the same SQL, and where dialects differ on a number only DuckDB's may be given. So SQLAlchemy's form is refused, just as it
 spells it, where the divisor is a float, a finer decimal or a text. `a / b::NUMERIC` is answered as in DuckDB.
 
-Ibis's form was refused too, and that was undone: no `mean().round(2)` was answered any more, which is worse than DuckDB's last digit. So it stays open, and cannot be mended
-while DuckDB's number is the right one. `(x * 100).round() / 100` rounds once.
+Ibis's form was refused too, and that was undone: no `mean().round(2)` was answered any more, which is worse than DuckDB's last digit. So the server cannot mend it
+while DuckDB's number is the right one: one text would need two answers. The Python client has a backend for Ibis instead, `ballpark.ibis`, which writes `round`, `%` and logarithms with no
+such cast. It stays open for whoever connects with Ibis's own. There `(x * 100).round() / 100` rounds once.
 
 **Test.** `test_what_sqlalchemy_divides_by_*` and `test_what_ibis_rounds_is_answered_as_in_duckdb` in `tests/defects/test_drivers.py`. `test_what_ibis_rounds_is_rounded_once` is expected to fail.
+`test_ibis_rounds_once_*` in `tests/clients/test_tools.py` is of our backend, which nobody has yet tried to break.
 
 **Cost.** In SQLAlchemy such a divisor needs `cast(b, Double)`.
 

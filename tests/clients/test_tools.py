@@ -1,9 +1,11 @@
 """What analysts' tools do over the PostgreSQL wire: SQLAlchemy, Ibis, ADBC, and the SQL that BI tools write."""
 
 import csv
+import math
 import subprocess
 
 import adbc_driver_postgresql.dbapi
+import ballpark.ibis
 import ibis
 import psycopg
 import pytest
@@ -49,6 +51,25 @@ def test_ibis(cluster, reference, means):
     assert list(mean.to_pandas()["mean"]) == pytest.approx(
         [mean for _, mean in reference(BY_REGION)], rel=0.05
     )
+    db.disconnect()
+
+
+def test_ibis_rounds_once_through_our_own_backend(cluster, table):
+    cluster.sql(f"CREATE TABLE {table} AS SELECT 0.1246::DOUBLE AS x, 0.1246 AS fine, 1251 AS n")
+    db = ballpark.ibis.connect(address(cluster))
+    t = db.table(table)
+    for value, wanted in [
+        (t.x.mean().round(2), 0.12),
+        (t.fine.round(2).max(), 0.12),
+        ((t.x / 7).round(5).max(), 0.0178),
+        ((t.x + 0.375).round().max(), 0),
+        (t.n.round(-2).max(), 1300),
+        (((t.x + 1) % (t.x - 0.1)).max(), 1.1246 % 0.0246),
+        (t.x.log2().max(), math.log2(0.1246)),
+        (t.x.log(3).max(), math.log(0.1246, 3)),
+        (t.x.log().max(), math.log(0.1246)),
+    ]:
+        assert float(value.execute()) == pytest.approx(wanted, rel=1e-9)
     db.disconnect()
 
 

@@ -1,0 +1,35 @@
+"""Ibis over the PostgreSQL wire, with numbers that keep their places.
+
+Ibis's own backend for PostgreSQL casts to a bare NUMERIC before it rounds, or takes a logarithm or a remainder.
+There that keeps every place. Here, as in DuckDB, it keeps three.
+"""
+
+from typing import Any
+from urllib.parse import urlparse
+
+from ibis.backends import postgres
+from ibis.backends.sql.compilers.postgres import PostgresCompiler
+
+
+class _Compiler(PostgresCompiler):  # type: ignore[misc]
+    def visit_Round(self, op: Any, *, arg: Any, digits: Any) -> Any:
+        # A ROUND that sqlglot knows for one would get the cast from sqlglot.
+        return self.cast(self.f.anon.round(arg, digits), op.dtype)
+
+    def visit_Modulus(self, op: Any, *, left: Any, right: Any) -> Any:
+        return left % right
+
+    def visit_Log2(self, op: Any, *, arg: Any) -> Any:
+        return self.cast(self.f.anon.log2(arg), op.dtype)
+
+    def visit_Log(self, op: Any, *, arg: Any, base: Any) -> Any:
+        return self.cast(self.f.ln(arg) if base is None else self.f.anon.log(base, arg), op.dtype)
+
+
+class Backend(postgres.Backend):  # type: ignore[misc]
+    compiler = _Compiler()
+
+
+def connect(url: str, **options: Any) -> Any:
+    """As `ibis.connect("postgres://analyst:TOKEN@host:port/ballpark")`."""
+    return Backend()._from_url(urlparse(url), **options)
