@@ -1,4 +1,4 @@
-# Two counts of distinct values did not spill (in part open)
+# Two counts of distinct values did not spill
 
 **How it showed.** `SELECT COUNT(DISTINCT s), COUNT(DISTINCT h)` of 1.5 million rows ended with `out_of_memory` at `--exact-memory=32`, with estimates or without.
 The count of `s` alone takes under a second.
@@ -7,11 +7,15 @@ The count of `s` alone takes under a second.
 
 **Cause.** DataFusion holds a group's distinct values in one set, which cannot spill. It turns them into keys of a grouping only if all are of one expression, and no plain count stands beside them.
 
-**Fix.** An attempt that follows a shortage gives each such expression a grouping set of its own (`physical/tallies.rs`). Counts, sums, averages, extremes, `BOOL_AND` and `BOOL_OR` may stand beside them.
-Beside any other aggregate, such as `MEDIAN`, or under `ROLLUP`, they are still held whole.
+**Fix.** An attempt that follows a shortage gives each such expression a grouping set of its own (`physical/tallies.rs`). At first only counts, sums, averages, extremes, `BOOL_AND` and `BOOL_OR` could stand
+beside them. Now any aggregate with no `ORDER BY` may, since it is whole in its group's plain row, and each set of a `ROLLUP`, `CUBE` or `GROUPING SETS` is treated alike.
+They are still held whole beside an aggregate with an `ORDER BY`, where a set is repeated, and where this would make over 256 sets.
 
-**Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`. `test_a_count_of_distinct_values_spills_beside_a_median` there is expected to fail.
+**Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`. And `test_a_count_of_distinct_values_spills_*` there.
+With every attempt made to do this, 500 random mixes of aggregates and sets, some over no rows, equalled DuckDB.
 
-**Cost.** None for a query that fits at its first attempt. A later one groups each row once for each distinct expression.
+**Cost.** None for a query that fits at its first attempt. A later one groups each row once for each distinct expression and set, and works out a `MEDIAN` beside them for each distinct value too.
 
 **Who tried to break it.** A tester who did not write it compared random mixes of distinct, plain and filtered aggregates with DuckDB, after a shortage, with NULLs, NaN and negative zero. None was wrong or failed.
+
+Nobody has yet tried to break it beside other aggregates, or under several sets.

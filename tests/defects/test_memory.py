@@ -218,8 +218,14 @@ def test_many_queries_with_long_keys_keep_a_coordinator_within_its_memory(start)
     assert cluster.peak["coordinator-0"] <= 512
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_count_of_distinct_values_spills_beside_a_median(start):  # noqa: F811
     cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
     cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
     cluster.check("SELECT COUNT(DISTINCT s), MEDIAN(a) FILTER (WHERE id < 100) FROM t", seconds=300)
+
+
+def test_a_count_of_distinct_values_spills_under_a_rollup(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
+    cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
+    rows = "(SELECT NULLIF(a % 2, 0) AS k, s, x FROM t)"
+    cluster.check(f"SELECT k, GROUPING(k), COUNT(DISTINCT s), COUNT(*), MAX(x) FROM {rows} GROUP BY ROLLUP (k)", seconds=300)
