@@ -26,3 +26,6 @@ just passed a filter, and whose key is not shown, stopped on another's interval 
 
 A second engineer, who did not write it, ran 32 picks. Only that same one stated bounds, and missed in 13 stops of 30. The test asks again for the notice in every update,
 except under a `HAVING`.
+
+After that: a row that only just passed is always compared with the others that may, even where the answer seems to show all its keys, since a join to one row adds none. That takes a
+second run of the outer query in each such round. The shape `joined_after_a_test` shows it. Nobody has tried to break that yet.

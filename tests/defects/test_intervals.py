@@ -868,6 +868,8 @@ BUSIEST = {
     "by_its_key": "SELECT mean FROM lanes WHERE lane = (SELECT lane FROM lanes ORDER BY n DESC, lane LIMIT 1)",
     "joined": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
                  (SELECT mean FROM lanes ORDER BY n DESC, lane LIMIT 1)""",
+    "joined_after_a_test": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
+                              (SELECT mean FROM lanes WHERE n >= {most})""",
     "having": "SELECT AVG(price) FROM t GROUP BY lane HAVING COUNT(*) >= {most}",
 }
 

@@ -11,7 +11,7 @@ use datafusion::logical_expr::LogicalPlan;
 use itertools::{Itertools, izip};
 
 use super::column::{Doubt, Estimated, Kind, floats};
-use super::relation::{Key, Pick, Relation, first};
+use super::relation::{Pick, Relation, first};
 use super::{Context, Picking};
 use crate::finish::delta::{Cell, Presence};
 use crate::finish::{Unmatched, identity, worse};
@@ -137,16 +137,13 @@ fn ambiguous(
     estimated: &[bool],
 ) -> Planned<Vec<bool>> {
     let (context, none) = (&relation.context, vec![false; rows.len()]);
-    let is_shown = |key: &Key| key.column.is_some_and(|at| !estimated[at]);
     let may_go = |&confidence: &f64| match context.picking.get() {
         Picking::Test => identity::is_doubted(confidence, context.confidence),
         picking => picking == Picking::Contest,
     };
     let may_go = confidences.iter().map(may_go).collect_vec();
-    // A side of a join that a contest has left one row adds no key, though another row may take its place.
-    let are_named = context.picking.get() == Picking::Test
-        && relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_shown));
-    if !may_go.contains(&true) || are_named {
+    // Its own keys say nothing here: a side of a join that has been left one row adds none, though another may take its place.
+    if !may_go.contains(&true) {
         return Ok(none);
     }
     context.admits_all.set(true);
