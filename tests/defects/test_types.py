@@ -588,3 +588,15 @@ def test_the_turns_of_a_recursive_cte_have_the_types_of_the_first(up):
         ("SELECT date_trunc('month', MIN(day)) FROM orders", "INTERVAL 1 MONTH", "'2026-04-01'"),
     ]:
         cluster.check(f"WITH RECURSIVE r(n) AS ({first} UNION ALL SELECT n + {step} FROM r WHERE n < {end}) SELECT n FROM r")
+
+
+def test_asinh_and_acosh_of_a_float_are_doubles(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT (range / 10)::FLOAT AS r FROM range(1, 9)")
+    check_both_paths(cluster, "SELECT asinh(r), acosh(r + 1) FROM t", "SELECT SUM(asinh(r)) FROM t")
+
+
+def test_a_text_that_is_padded_to_a_negative_length_is_empty(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT repeat('a', range) AS s, 3 - range::INT AS n FROM range(7)")
+    check_both_paths(cluster, "SELECT rpad(s, n, '*'), lpad(s, n, '*'), lpad(s, -1, '*'), rpad('a', -2, '*') FROM t")

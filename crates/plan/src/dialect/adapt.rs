@@ -24,9 +24,9 @@ use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infini
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
-const OF_DOUBLES: [&str; 22] = [
+const OF_DOUBLES: [&str; 24] = [
     "power", "log", "ln", "log2", "log10", "exp", "sqrt", "cbrt", "sin", "cos", "tan", "cot", "asin", "acos",
-    "atan", "atan2", "sinh", "cosh", "tanh", "atanh", "degrees", "radians",
+    "atan", "atan2", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh", "degrees", "radians",
 ];
 
 /// Each item of a list that is written as comparisons adds a level to the expression.

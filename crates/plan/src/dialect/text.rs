@@ -13,8 +13,8 @@ use arrow::compute::{cast, concat, max};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
 use ballpark_catalog::LongestText;
 use ballpark_error::Error;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::{
     Aggregate, ColumnarValue, Expr, LogicalPlan, Projection, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
@@ -191,7 +191,17 @@ impl ScalarUDFImpl for Lengthening {
     }
 
     /// Takes so few rows at a time that the worst would do no harm.
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        // DataFusion would try to make room for a negative length.
+        if ["lpad", "rpad"].contains(&self.name()) {
+            match &mut call.args[1] {
+                ColumnarValue::Scalar(ScalarValue::Int64(Some(length))) => *length = 0.max(*length),
+                ColumnarValue::Array(all) if let Some(lengths) = all.as_primitive_opt::<Int64Type>() => {
+                    *all = Arc::new(lengths.unary::<_, Int64Type>(|length| length.max(0)))
+                }
+                _ => {}
+            }
+        }
         let worst = self.worst(&call.args)?.max(1);
         if worst > UNSEEN_BYTES {
             within_limit(worst)?;
