@@ -1,16 +1,25 @@
 //! Calls over a window that DataFusion gets wrong for some rows, which then take their value from a second call.
 
+use std::collections::BTreeSet;
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use chrono::{Months, NaiveDate};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{Sort, WindowFunction};
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, Projection, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    Case, Expr, LogicalPlan, Projection, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
     WindowFunctionDefinition, cast, ident, lit, when,
 };
-use itertools::Itertools;
+use itertools::{Itertools, iproduct, izip};
 
 use super::type_of;
+
+/// More would leave the calendar.
+const MOST_MONTHS: u32 = 12 * 250_000;
 
 pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|step| {
@@ -20,8 +29,8 @@ pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
             _ => None,
         });
         let written = written.collect_vec();
-        if written.len() != window.window_expr.len() || !written.iter().any(|it| ends_early(it) || is_xor(it))
-        {
+        let is_mended = |it| ends_early(it) || is_xor(it) || months_of(it, window.input.schema()).is_some();
+        if written.len() != window.window_expr.len() || !written.iter().any(is_mended) {
             return Ok(Transformed::no(step));
         }
         let (mut items, mut calls) =
@@ -40,8 +49,38 @@ pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
 struct Calls(Vec<Expr>);
 
 impl Calls {
-    /// Once a value has passed through its frame, a BIT_XOR of none is 0 and not NULL.
+    /// DataFusion moves a frame only forward. But a month before 06:00 on 31 May is earlier than a month before 18:00 on the 30th.
+    /// So there is a call for each number of days that the months can come to, and each row takes its own.
     fn value_of(&mut self, call: WindowFunction, rows: &DFSchema) -> Result<Expr> {
+        let Some(months) = months_of(&call, rows) else { return self.of_no_rows_too(call, rows) };
+        let key = &call.params.order_by[0].expr;
+        let moved = |months, days| key.clone() + lit(ScalarValue::new_interval_mdn(months, days, 0));
+        let mut branches: Vec<(Box<Expr>, Box<Expr>)> = Vec::new();
+        for days in days_in(months) {
+            let (mut by_days, mut tests) = (call.clone(), Vec::new());
+            let WindowFrame { start_bound, end_bound, .. } = &mut by_days.params.window_frame;
+            for (bound, months, days) in izip!([start_bound, end_bound], months, days) {
+                if let Some(span) = span_of(bound).filter(|_| months != 0)
+                    && let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
+                {
+                    let days_alone = span.days.saturating_add(days.abs() * span.months.signum());
+                    *offset = ScalarValue::new_interval_mdn(0, days_alone, span.nanoseconds);
+                    tests.push(moved(months, 0).eq(moved(0, days)));
+                }
+            }
+            let value = self.of_no_rows_too(by_days, rows)?;
+            branches.push((conjunction(tests).unwrap_or(lit(true)).into(), value.into()));
+        }
+        // For a row with no key, any will do.
+        let last = branches.pop().map(|(_, value)| value);
+        Ok(match last {
+            Some(only) if branches.is_empty() => *only,
+            last => Expr::Case(Case::new(None, branches, last)),
+        })
+    }
+
+    /// Once a value has passed through its frame, a BIT_XOR of none is 0 and not NULL.
+    fn of_no_rows_too(&mut self, call: WindowFunction, rows: &DFSchema) -> Result<Expr> {
         if !is_xor(&call) {
             return self.over_all_peers(call, rows);
         }
@@ -81,6 +120,39 @@ fn is_unmoved(call: &WindowFunction, rows: &DFSchema) -> Expr {
         }
         _ => key.clone().is_null(),
     }
+}
+
+/// Of a RANGE over timestamps that counts months: how many are added to a row's key for its start, and for its end.
+fn months_of(call: &WindowFunction, rows: &DFSchema) -> Option<[i32; 2]> {
+    let (frame, [Sort { expr: key, asc, .. }]) = (&call.params.window_frame, &call.params.order_by[..])
+    else {
+        return None;
+    };
+    let months = [&frame.start_bound, &frame.end_bound].map(|bound| {
+        let months = span_of(bound).map_or(0, |span| span.months);
+        if matches!(bound, WindowFrameBound::Following(_)) == *asc { months } else { months.saturating_neg() }
+    });
+    let has_some = frame.units == WindowFrameUnits::Range && months != [0, 0];
+    let are_near = months.iter().all(|it| it.unsigned_abs() <= MOST_MONTHS);
+    (has_some && are_near && matches!(type_of(key, rows), DataType::Timestamp(..))).then_some(months)
+}
+
+fn span_of(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
+    let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+        return None;
+    };
+    parse_interval_month_day_nano(offset.try_as_str()??).ok()
+}
+
+/// All the days that so many months can move a date by. Only the last days of a month differ from its first.
+fn days_in(months: [i32; 2]) -> BTreeSet<[i32; 2]> {
+    let dates = iproduct!(2000..2400, 1..=12, [1, 29, 30, 31]);
+    let dates = dates.filter_map(|(year, month, day)| NaiveDate::from_ymd_opt(year, month, day));
+    let days = |date: NaiveDate, months: i32| {
+        let span = Months::new(months.unsigned_abs());
+        (if months < 0 { date - span } else { date + span } - date).num_days() as i32
+    };
+    dates.map(|date| months.map(|months| days(date, months))).collect()
 }
 
 fn is_xor(call: &WindowFunction) -> bool {

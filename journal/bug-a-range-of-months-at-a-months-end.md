@@ -1,0 +1,15 @@
+# A RANGE of months missed rows at the end of a month
+
+**How it showed.** Over timestamps, `RANGE INTERVAL '1 month' PRECEDING` lacked up to a day of rows for those of the 29th to the 31st. With `FOLLOWING` it had too many.
+
+**Found by.** A tester of the exact answers.
+
+**Cause.** DataFusion moves a frame only forward. But a month before 06:00 on 31 May is earlier than a month before 18:00 on the 30th.
+
+**Fix.** The call is made once for each number of days that the months can come to, and each row takes the one that is right for it (`dialect/frames.rs`).
+
+**Test.** `test_a_range_of_months_*` in `tests/defects/test_plans.py`.
+
+**Cost.** Such a call is computed four times for a month, twice for a year, and more often if both ends count months. Over dates nothing changes.
+
+**Who tried to break it.** Nobody yet.
