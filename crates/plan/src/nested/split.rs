@@ -9,6 +9,7 @@
 //!
 //! All of these may come together. The other aggregates must be sums, counts or extremes, which can be taken in two steps.
 //! Failing that, the rows are read several times: once for each grouping set, or for each column whose values are counted.
+//! No part is copied that might not give the same rows twice, since each block would have its own.
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use itertools::Itertools;
 
 use super::cut::{columns, named_as};
 use crate::online::{Planned, obstacle};
+use crate::sql::once::unsteady_steps;
 
 const MOST_BRANCHES: usize = 16;
 /// Of the same rows.
@@ -106,7 +108,10 @@ impl<'a> Levels<'a> {
         let lower = |input: LogicalPlan| {
             Aggregate::try_new(input.into(), keys.clone(), partial.clone()).map(LogicalPlan::Aggregate)
         };
-        Ok(Some(Self { aggregate, lower: inputs.into_iter().map(lower).try_collect()?, group_by, calls }))
+        let lower: Vec<_> = inputs.into_iter().map(lower).try_collect()?;
+        let unsteady = unsteady_steps(&LogicalPlan::Aggregate(aggregate.clone()));
+        let copies_any = lower.iter().map(unsteady_steps).sum::<usize>() > unsteady;
+        Ok((!copies_any).then_some(Self { aggregate, lower, group_by, calls }))
     }
 
     /// The whole aggregation, from the rows of each of the lower ones.
@@ -132,6 +137,9 @@ pub fn apart(
     aggregate: &Aggregate,
     cut: &mut dyn FnMut(&Aggregate) -> Planned<LogicalPlan>,
 ) -> Planned<Option<LogicalPlan>> {
+    if unsteady_steps(&LogicalPlan::Aggregate(aggregate.clone())) > 0 {
+        return Ok(None);
+    }
     let keys = grouping_set_to_exprlist(&aggregate.group_expr)?.into_iter().unique().collect_vec();
     let type_of = |at: usize| aggregate.schema.field(at).data_type();
     let calls = aggregate.aggr_expr.iter().map(|call| call.clone().unalias_nested().data).collect_vec();

@@ -21,6 +21,8 @@ use super::Reference;
 
 /// The alias that tells a CTE from a view or a subquery, whose every use has random numbers of its own.
 const CTE: &str = "#cte";
+/// What the names of [`tell_draws_apart`] begin with.
+const DRAW: &str = "#draw ";
 /// The aggregates whose value does not depend on the order of their floats.
 const STEADY: [&str; 4] = ["count", "min", "max", "median"];
 /// And those that depend on the order of any values, or of their ties.
@@ -115,7 +117,7 @@ pub fn tell_draws_apart(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ if is_random_cte(&node) => Ok(Transformed::new(node, false, TreeNodeRecursion::Jump)),
         LogicalPlan::Subquery(it) if it.outer_ref_columns.is_empty() && has(&it.subquery, is_volatile) => {
             draws += 1;
-            let named = LogicalPlanBuilder::from(it.subquery).alias(format!("#draw {draws}"))?;
+            let named = LogicalPlanBuilder::from(it.subquery).alias(format!("{DRAW}{draws}"))?;
             let columns = named.schema().columns().into_iter().map(Expr::Column);
             let subquery = named.project(columns)?.build()?.into();
             Ok(Transformed::yes(LogicalPlan::Subquery(Subquery { subquery, ..it })))
@@ -127,16 +129,23 @@ pub fn tell_draws_apart(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut uses = HashMap::new();
-    plan.apply_with_subqueries(|node| {
+    let mut count = |node: &LogicalPlan| {
         if !has(node, is_unsteady) {
             return Ok(TreeNodeRecursion::Jump);
         }
         let number = uses.len();
         uses.entry(node.clone()).or_insert((number, 0)).1 += 1;
         Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| {
+        // What a recursive CTE reads in its step, it reads again in every turn.
+        if let LogicalPlan::RecursiveQuery(it) = node {
+            it.recursive_term.apply_with_subqueries(&mut count)?;
+        }
+        count(node)
     })?;
     uses.retain(|part, (_, count)| {
-        *count > 1 && stands_alone(part) && (is_random_cte(part) || !has(part, is_volatile))
+        *count > 1 && stands_alone(part) && (is_random_cte(part) || is_draw(part) || !has(part, is_volatile))
     });
     if uses.is_empty() { Ok(plan) } else { marked(plan, &uses, 1).data() }
 }
@@ -164,6 +173,11 @@ fn marked(
 /// Its uses must stay alike until they have been marked.
 pub fn is_random_cte(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::SubqueryAlias(it) if it.alias.table() == CTE)
+}
+
+/// It was written once, so any copy of it is the planner's.
+fn is_draw(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(it) if it.alias.table().starts_with(DRAW))
 }
 
 /// For estimates, which need not agree to the last digit.
@@ -202,6 +216,17 @@ pub fn is_volatile(step: &LogicalPlan) -> bool {
         Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
     step.apply_expressions(stop).is_ok_and(|end| end == TreeNodeRecursion::Stop)
+}
+
+/// How many steps of an aggregation and its subqueries might not give the same rows twice. Its own sums do not count.
+pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
+    let mut steps = 0;
+    _ = aggregation.apply_with_subqueries(|step| {
+        steps +=
+            usize::from(if std::ptr::eq(step, aggregation) { is_volatile(step) } else { is_unsteady(step) });
+        Ok(TreeNodeRecursion::Continue)
+    });
+    steps
 }
 
 fn is_unsteady(step: &LogicalPlan) -> bool {

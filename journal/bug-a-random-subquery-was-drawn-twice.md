@@ -1,0 +1,17 @@
+# A subquery that was written once was drawn several times
+
+**How it showed.** With `WHERE k IN (SELECT .. ORDER BY random() LIMIT 100)`, the total of a `ROLLUP` was not the sum of its groups, and `COUNT(DISTINCT id)` exceeded `COUNT(*)`.
+`k = ALL` of one random row held for none. A random CTE had new rows in every turn of a recursive one.
+
+**Found by.** A tester of the exact answers.
+
+**Cause.** An aggregation that is split into blocks has its subqueries copied into each, after `once` has looked for repeats. `once` passed over the copies of a random subquery that spell out
+`ALL` or `IN`, and counted a use in a recursive step as one.
+
+**Fix.** No aggregation is split so that a part is copied which might not give the same rows twice (`nested/split.rs`). The other copies are run once (`sql/once.rs`).
+
+**Test.** `test_a_subquery_that_draws_lots_*` in `tests/defects/test_plans.py`, two.
+
+**Cost.** Such an aggregation has no estimates, also where its subquery only has a `LIMIT`, a window or groups of floats.
+
+**Who tried to break it.** Nobody yet.
