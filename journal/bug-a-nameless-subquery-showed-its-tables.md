@@ -13,8 +13,7 @@ summed the alias, and QUALIFY and ORDER BY took the wrong one too.
 
 **Cost.** A query or a stored view that names such an inner table from outside is refused, as DuckDB and PostgreSQL refuse it. Of two columns with one name, the second gets a suffix, as under any name.
 
-**What is left.** `SUM(w) AS w .. ORDER BY MAX(w)` fails, in DataFusion's words. Over a subquery with no name it was answered before this fix. No fix was tried, and the
-cause is only guessed: that `w` is planned there as a column of no table. `test_an_aggregate_in_an_order_by_*` in `tests/defects/test_remnants.py` is expected to fail.
+**What was left.** `SUM(w) AS w .. ORDER BY MAX(w)` failed. [That is mended](bug-an-order-by-aggregated-an-alias.md).
 
 **Who tried to break it.** A tester who did not write it compared some 1,600 random queries with clashing names, and 200 written ones, with DuckDB and with the build before.
 TPC-H and TPC-DS too. No answer had become wrong. But an aggregate in `ORDER BY` of what is both a column and an alias, as in `SUM(w) AS w .. ORDER BY MAX(w)`, now fails over

@@ -28,4 +28,4 @@ A second engineer, who did not write it, ran 32 picks. Only that same one stated
 except under a `HAVING`.
 
 After that: a row that only just passed is always compared with the others that may, even where the answer seems to show all its keys, since a join to one row adds none. That takes a
-second run of the outer query in each such round. The shape `joined_after_a_test` shows it. Nobody has tried to break that yet.
+second run of the outer query in each such round. The shape `joined_to_a_having` shows it. Nobody has tried to break that yet.

@@ -14,8 +14,7 @@ With estimates, an aligned side that is asked by a column of under 1,000 values 
 
 **Cost.** Such queries have another order of joins, whether or not a key is really hot. Their subquery is asked of rows that have no partner too, as any condition on one table is.
 
-**What is left.** `WHERE b.s::INT IN (SELECT ..)` fails with `bad_value` on a row that the join would have dropped, where it was answered before this fix. No fix of that was tried.
-`test_a_cast_in_a_subquerys_key_*` in `tests/defects/test_remnants.py` is expected to fail.
+**What was left.** `WHERE b.s::INT IN (SELECT ..)` failed on a row that the join would have dropped. [That is mended](bug-a-cast-failed-on-a-row-with-no-partner.md).
 
 **Who tried to break it.** A tester who did not write it compared some 600 random joins of those forms with DuckDB on both paths, and all agreed. But as first written, the fix
 moved a left join, or an `EXISTS` with a further condition, even where that would itself pair a hot key which the inner join drops. Such queries had taken 0.3 s, and had no
@@ -28,3 +27,6 @@ still moved: 0.2 s before the fix, and no end in 20 s with it. The cast still fa
 
 A second engineer, who did not write it, repeated both of those left joins, with no end in 12 s. A key that is computed in the `ON`, and `NOT EXISTS` with a further
 condition, took about a second or less.
+
+After that: whether a left join could pair too many is judged through unions, windows, limits and computed keys, by the columns that they are made of.
+`test_a_left_join_to_a_subquery_*` shows it. Nobody has tried to break that yet.

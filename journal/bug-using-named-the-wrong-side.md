@@ -14,8 +14,7 @@ EXCEPT and INTERSECT compare by position.
 
 **Cost.** Beside a NATURAL JOIN any name may be merged, so some that are not are refused too.
 
-**What is left.** A `*` with `EXCLUDE`, or over a semi or an anti join, is not written out, so it is refused where tables of the same names are joined by `USING` earlier. It was
-answered before this fix. No fix was tried. `test_any_star_may_be_*` in `tests/defects/test_remnants.py` is expected to fail.
+**What was left.** A `*` with `EXCLUDE`, or over a semi or an anti join, was refused where tables of the same names were joined by `USING` earlier. [That is mended](bug-a-star-beside-an-earlier-using.md).
 
 **Who tried to break it.** A tester who did not write it compared some 40 joins by `USING` and `NATURAL`, and random ones, with DuckDB and with the build before. No answer had
 become wrong. Newly refused were `SUM(y) AS y .. HAVING SUM(y)` beside a `NATURAL JOIN`, and a `*` with `EXCLUDE` or over a semi or an anti join, where a CTE joins the same
@@ -25,3 +24,6 @@ After that: `j.id` of `(t RIGHT JOIN u USING (id)) j` was still the left side's,
 
 A second engineer, who did not write it, found each such named join refused. But with no name, `v JOIN (t RIGHT JOIN u USING (id)) USING (id)` was joined by the left
 side's key, and counted 17 rows for 50. A `FULL JOIN` was wrong likewise.
+
+After that: it is refused, as it is without parentheses.
+`test_a_join_in_parentheses_*` shows it. Nobody has tried to break that yet.

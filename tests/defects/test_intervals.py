@@ -868,7 +868,7 @@ BUSIEST = {
     "by_its_key": "SELECT mean FROM lanes WHERE lane = (SELECT lane FROM lanes ORDER BY n DESC, lane LIMIT 1)",
     "joined": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
                  (SELECT mean FROM lanes ORDER BY n DESC, lane LIMIT 1)""",
-    "joined_after_a_test": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
+    "joined_to_a_having": """SELECT one, a / mean FROM (SELECT lane // 20 AS one, AVG(price) AS a FROM t GROUP BY 1),
                               (SELECT mean FROM lanes WHERE n >= {most})""",
     "having": "SELECT AVG(price) FROM t GROUP BY lane HAVING COUNT(*) >= {most}",
 }

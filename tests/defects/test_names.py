@@ -1,6 +1,7 @@
 """A name stands for what DuckDB takes it for, and no clause is dropped. Otherwise the query is refused."""
 
 import pytest
+from test_security import ask
 from test_sql import FLAGS, rows_or_refusal
 from test_types import check_both_paths
 
@@ -143,3 +144,66 @@ def test_no_clause_of_a_cte_is_dropped_under_with_recursive(staff):
         "SELECT 1::BIGINT UNION ALL SELECT id FROM emp WHERE boss IN (SELECT n FROM r)",
     ]:
         assert_refused(staff, f"WITH RECURSIVE r(n) AS ({body}) SELECT n FROM r")
+
+
+def test_what_an_order_by_aggregates_is_a_column_before_it_is_an_alias(staff):
+    for sql in [
+        "SELECT boss, SUM(pay) AS pay FROM emp GROUP BY 1 ORDER BY MIN(pay) DESC, 1",
+        "SELECT boss, SUM(pay) AS pay FROM emp GROUP BY 1 ORDER BY COUNT(*) FILTER (WHERE pay > 3000), pay, 1",
+        "SELECT boss, SUM(pay) AS pay FROM emp GROUP BY 1 ORDER BY MAX(pay) - MIN(pay), -SUM(pay), 1 LIMIT 5",
+        "SELECT boss, -MAX(pay) AS pay FROM emp GROUP BY 1 ORDER BY MAX(pay)",
+        "SELECT boss, -SUM(pay) AS pay FROM emp GROUP BY 1 ORDER BY RANK() OVER (ORDER BY MAX(pay))",
+        "SELECT boss, -SUM(pay) AS pay FROM active a JOIN emp e ON a.id = e.id GROUP BY 1 ORDER BY MAX(pay)",
+        "SELECT boss, -SUM(id) AS id FROM active JOIN emp USING (id) GROUP BY 1 ORDER BY MAX(id)",
+        "SELECT -boss AS boss, SUM(pay) FROM emp GROUP BY 1 ORDER BY MAX(boss)",
+        "SELECT dept, -SUM(pay) AS pay FROM emp GROUP BY ROLLUP (dept) ORDER BY MAX(pay), 1",
+    ]:
+        staff.check(sql, ordered=True)
+        staff.check(sql, ordered=True, without=["estimates"])
+
+
+def test_a_using_in_a_cte_or_a_from_is_nothing_to_any_star_outside_it(staff):
+    inner = "SELECT a.id FROM emp a JOIN active b USING (id)"
+    check_both_paths(
+        staff,
+        f"WITH c AS ({inner}) SELECT * EXCLUDE (pay) FROM emp a JOIN c b ON a.boss = b.id",
+        f"SELECT * REPLACE (-pay AS pay) FROM emp a, ({inner}) b",
+        f"WITH c AS ({inner}) SELECT * EXCLUDE (pay) FROM emp a JOIN paid b ON a.boss = b.id WHERE a.id IN (SELECT id FROM c)",
+        f"SELECT * FROM emp a JOIN paid b ON a.boss = b.id SEMI JOIN active d ON d.id = a.id WHERE a.id IN ({inner})",
+    )
+    assert_refused(staff, f"SELECT id FROM ({inner}) a JOIN paid b ON a.id > b.id")
+
+
+def test_capitals_outside_ascii_find_what_they_defined_and_what_a_file_named(staff):
+    staff.both("CREATE TABLE Été (Âge BIGINT, Ø BIGINT)")
+    staff.both("INSERT INTO Été (Âge, Ø) VALUES (1, 2), (3, 4)")
+    staff.both("UPDATE Été SET Âge = Âge + 1 WHERE Ø = 2")
+    staff.both("CREATE VIEW Über AS SELECT * FROM Été WHERE Âge > 2")
+    staff.load("filed", 'SELECT 7 AS "Âge"')
+    check_both_paths(
+        staff,
+        "SELECT Été.Âge, SUM(Ø) AS Σ FROM Été GROUP BY Âge HAVING Σ > 2",
+        "WITH Ç AS (SELECT * EXCLUDE (Ø) FROM Été) SELECT É.* FROM Ç JOIN Über É USING (Âge)",
+        "SELECT Âge FROM filed",
+    )
+    staff.sql("REVOKE SELECT ON Été FROM PUBLIC")
+    assert not isinstance(ask(staff, "SELECT * FROM Été", staff.tokens["reader"]), list)
+
+
+def test_an_order_by_is_not_taken_for_a_key_or_an_aggregate_that_looks_like_it(staff):
+    for sql in [
+        "SELECT id, boss, boss * (id - 40) AS z, COUNT(*) FROM emp GROUP BY 1, 2, 3 ORDER BY boss * id - 40, 1 LIMIT 3",
+        "SELECT id, boss, abs(id - (boss - 40)) FROM emp e GROUP BY 1, 2, 3 ORDER BY ABS(e.id - boss - 40) + 1, 1",
+        "SELECT id, boss, boss - id - pay FROM emp GROUP BY id, boss, pay, boss - id - pay ORDER BY boss - (id - pay)",
+        "SELECT boss, max(emp.pay) AS top FROM emp GROUP BY 1 ORDER BY abs(max(emp.pay) - (SELECT max(emp.pay) FROM emp)), 1",
+        "SELECT (boss * 2) + 1, COUNT(*) FROM emp GROUP BY 1 ORDER BY -(emp.boss * 2 + 1)",
+    ]:
+        staff.check(sql, ordered=True)
+        staff.check(sql, ordered=True, without=["estimates"])
+
+
+def test_a_join_in_parentheses_is_not_joined_on_by_the_left_sides_key(staff):
+    for inner in ["(paid RIGHT JOIN active USING (id))", "(paid FULL JOIN active USING (id))"]:
+        for joined in [f"emp JOIN {inner} USING (id)", f"{inner} JOIN emp USING (id)", f"emp NATURAL JOIN {inner}"]:
+            assert_refused(staff, f"SELECT COUNT(*) FROM {joined}")
+        check_both_paths(staff, f"SELECT COUNT(*) FROM emp JOIN {inner} ON emp.id = active.id")

@@ -401,3 +401,60 @@ def test_a_condition_guards_the_next_away_from_a_scan_too(up):
         "SELECT COUNT(*) FROM orders a LEFT JOIN orders b ON a.id = b.id + 6 WHERE a.kind + b.kind <> 0 AND 100 // (a.kind + b.kind) > 20",
     ]:
         on_both_paths(cluster, sql)
+
+
+def test_a_condition_guards_the_next_under_an_or_and_in_a_case_or_a_filter(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT i AS id, NULLIF(i % 6, 5)::INT AS y, NULLIF(i % 7, 6) AS g, if(i % 3 = 0, 'x', i::TEXT) AS s FROM range(300) r(i)")
+    for test in ["y <> 0 AND 100 // y > 30", "s = 'x' OR s::INT > 30", "g = 1 OR (y <> 0 AND 100 // y > 30)", "g > 1 AND (y = 0 OR 100 // y > 30)"]:
+        for sql in [
+            f"SELECT COUNT(*) FROM t WHERE {test}",
+            f"SELECT COUNT(*) FROM (SELECT * FROM t LIMIT 1000) WHERE {test}",
+            f"SELECT g, SUM(CASE WHEN {test} THEN id END) FROM t GROUP BY 1",
+            f"SELECT id, CASE WHEN {test} THEN 1 ELSE 2 END FROM t",
+            f"SELECT y, g, s, COUNT(*) FROM t GROUP BY ALL HAVING MIN(id) < 0 OR {test}",
+        ]:
+            on_both_paths(cluster, sql)
+        wanted = cluster.duckdb.execute(f"SELECT COUNT(*) FROM t WHERE {test}").fetchone()
+        for options in [{}, EXACT]:
+            assert cluster.sql(f"SELECT COUNT(*) FILTER (WHERE {test}) FROM t", **options) == [list(wanted)]
+    cluster.both("DELETE FROM t WHERE y = 0 OR 100 // y > 30")
+    cluster.check("SELECT COUNT(*) FROM t")
+
+
+def test_a_subquery_that_draws_lots_is_answered_once_for_all_the_blocks_of_an_aggregation(up):
+    cluster = up(FLAGS)
+    cluster.load("big", "SELECT i AS id, i % 5000 AS k, i % 7 AS g, (hash(i) % 1000)::INT AS v FROM range(400000) r(i)", "--shard-key id")
+    cluster.load("dim", "SELECT range AS k FROM range(5000)", "--shard-key k")
+    for test in ["k IN (SELECT k FROM dim ORDER BY random() LIMIT 100)", "v < (SELECT 100 + random() * 900)"]:
+        (counts,) = cluster.sql(f"SELECT COUNT(*), COUNT(DISTINCT id + 0), COUNT(DISTINCT -id) FROM big WHERE {test}")
+        assert len(set(counts)) == 1
+        even, odd, total = cluster.sql(f"SELECT g % 2, SUM(v), MEDIAN(v) FROM big WHERE {test} GROUP BY ROLLUP (g % 2) ORDER BY 1")
+        assert int(even[1]) + int(odd[1]) == int(total[1])
+        twice = "(SELECT 1 AS side, * FROM big UNION ALL SELECT 2, * FROM big)"
+        one, other = cluster.sql(f"SELECT SUM(v) FROM {twice} WHERE {test} GROUP BY side")
+        assert one == other
+
+
+def test_a_subquery_that_draws_lots_has_the_same_rows_in_every_copy_and_every_turn(up):
+    cluster = up(FLAGS)
+    cluster.load("dim", "SELECT range AS k FROM range(500)", "--shard-key k")
+    for comparison in ["= ALL", "<> ANY"]:
+        on_both_paths(cluster, f"SELECT COUNT(*) FROM dim WHERE k {comparison} (SELECT k FROM dim ORDER BY random() LIMIT 1)")
+    turns = "r(n, c) AS (SELECT 0, 0::DOUBLE UNION ALL SELECT n + 1, x FROM r, s WHERE n < 4)"
+    cluster.check(f"WITH RECURSIVE s AS MATERIALIZED (SELECT random() AS x), {turns} SELECT COUNT(DISTINCT c) FROM r WHERE n > 0")
+
+
+def test_a_range_of_months_over_timestamps_is_right_at_the_end_of_a_month(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT i AS id, if(i % 97 > 0, TIMESTAMP '2023-01-01' + to_hours(i::INT * 7), NULL) AS ts FROM range(3000) r(i)")
+    for frame in [
+        "INTERVAL '1 month' PRECEDING AND CURRENT ROW",
+        "CURRENT ROW AND INTERVAL '1 year' FOLLOWING",
+        "INTERVAL '3 months' PRECEDING AND INTERVAL '1 month' PRECEDING",
+        "INTERVAL '1 month 2 days 3 hours' PRECEDING AND INTERVAL '2 months' FOLLOWING",
+    ]:
+        for order in ["ts", "ts DESC"]:
+            cluster.check(f"SELECT id, COUNT(*) OVER w, SUM(id) OVER w, MIN(id) OVER w FROM t WINDOW w AS (ORDER BY {order} RANGE BETWEEN {frame})")
+    rolling = "SUM(SUM(id)) OVER (ORDER BY date_trunc('month', ts) RANGE INTERVAL '2 months' PRECEDING)"
+    on_both_paths(cluster, f"SELECT date_trunc('month', ts), {rolling} FROM t GROUP BY 1")

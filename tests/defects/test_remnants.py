@@ -172,14 +172,13 @@ def expect(holds, seen):
 
 
 def expect_an_answer(cluster, sql):
-    """It is refused today. A wrong answer would be another bug."""
+    """A refusal is the bug. A wrong answer would be another."""
     cluster.duckdb.execute(sql)
     reply = ask(cluster, sql)
     expect(isinstance(reply, list), reply)
     cluster.check(sql)
 
 
-@pytest.mark.xfail(raises=StillOpen)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -194,7 +193,6 @@ def test_an_aggregate_in_an_order_by_may_be_of_a_column_that_is_also_an_alias(up
     expect_an_answer(cluster, sql)
 
 
-@pytest.mark.xfail(raises=StillOpen)
 @pytest.mark.parametrize(
     "select",
     ["* FROM t ANTI JOIN u ON t.id = u.id", "* FROM t SEMI JOIN u ON t.id = u.id", "* EXCLUDE (x) FROM t JOIN u ON t.id = u.id"],
@@ -207,7 +205,6 @@ def test_any_star_may_be_over_tables_that_a_cte_joins_by_using(up, select):
     expect_an_answer(cluster, f"WITH a AS (SELECT id FROM t JOIN u USING (id)) SELECT {select}")
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_cast_in_a_subquerys_key_does_not_fail_on_rows_that_a_join_drops(up):
     """Both sides repeat a key, so the subquery is asked before the join."""
     cluster = up("--workers 2")
@@ -219,7 +216,6 @@ def test_a_cast_in_a_subquerys_key_does_not_fail_on_rows_that_a_join_drops(up):
     assert reply == [[50000]]
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_table_is_found_by_the_unquoted_name_that_made_it_whatever_its_capitals(up):
     cluster = up("--workers 1")
     cluster.both("CREATE TABLE Été (x BIGINT)")

@@ -49,6 +49,35 @@ def test_a_join_that_drops_rows_is_not_moved_to_where_it_pairs_a_hot_key(start):
             assert_same(query.lines[-1]["rows"], wanted)
 
 
+@pytest.mark.parametrize("rows", ["SELECT * FROM c UNION ALL SELECT * FROM c", "SELECT id, k * 1 + id * 0 AS k FROM c"], ids=["union", "computed"])
+def test_a_left_join_to_a_subquery_is_not_moved_to_where_it_pairs_a_hot_key(start, rows):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, -1, i) AS k, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(100000) r(i)", "--shard-key id")
+    sql = f"SELECT SUM(a.v + b.v), MAX(name) FROM a JOIN {{}} ON a.k = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
+    query = Query(cluster, sql.format("b"))
+    assert query.outcome(15) == "exact"
+    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
+
+
+def test_a_cast_in_a_subquerys_key_fails_only_on_rows_that_have_a_partner(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")
+    texts = "if(k = 0, 'n/a', k::TEXT) AS s, if(k < 2, 'n/a', s) AS worse"
+    cluster.load("b", f"SELECT if(range % 2 = 0, 0, range) AS k, {texts} FROM range(400000)", "--shard-key k")
+    cluster.load("c", "SELECT range AS id FROM range(100000)", "--shard-key id")
+    for rest, rows in [
+        ("WHERE b.s::INT IN (SELECT id FROM c)", 50_000),
+        ("WHERE NOT EXISTS (SELECT 1 FROM c WHERE c.id = b.s::INT)", 150_000),
+        ("LEFT JOIN c ON c.id = b.s::INT WHERE c.id IS NULL", 150_000),
+    ]:
+        sql = f"SELECT COUNT(*) FROM a JOIN b ON a.k = b.k {rest}"
+        for options in [{}, {"without": ["estimates"]}]:
+            assert cluster.sql(sql, **options) == [[rows]]
+            assert cluster.last(sql.replace("b.s", "b.worse"), **options)["error"]["code"] == "bad_value"
+
+
 def test_a_comparison_with_all_of_a_large_subquery_does_not_try_every_pair(start):  # noqa: F811
     cluster = start("--workers 2 --layout fixed")
     cluster.load("t", "SELECT range AS v FROM range(600000)")

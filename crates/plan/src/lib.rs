@@ -24,7 +24,7 @@ mod write;
 
 pub use dialect::{Dialect, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
 pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Sampled, Stop};
-pub use guards::with_guards;
+pub use guards::{in_turn, with_guards};
 pub use nested::{Block, Found, NestedPlan};
 pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;
@@ -33,8 +33,8 @@ pub use sql::once::Once;
 pub use sql::order::Outline;
 pub use sql::{
     Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, make_printable,
-    may_name, name_in_sql, names_in, plan, plan_avoiding, plan_exactly, quoted, require_writable, spelled,
-    stored_type_named, type_name, wishes, with_units,
+    may_name, name_in_sql, names_in, plan, plan_avoiding, plan_cautiously, plan_exactly, quoted,
+    require_writable, spelled, stored_type_named, type_name, wishes, with_units,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

@@ -20,6 +20,8 @@ use datafusion::prelude::SessionContext;
 use datafusion_proto::bytes::Serializeable;
 use serde::{Deserialize, Serialize};
 
+use crate::guards::with_inner_guards;
+
 /// Of a decimal, or a view of a text.
 const VALUE_BYTES: usize = 16;
 /// A formula may copy its arguments, and a join can give one long text to every row. So it takes no more at once.
@@ -143,7 +145,8 @@ impl Formula {
             crate::scalar_functions().into_iter().for_each(|function| session.register_udf(function));
             session.task_ctx()
         });
-        let expr = crate::in_steps(Expr::from_bytes_with_ctx(&self.expr, functions)?)?.data;
+        let expr = with_inner_guards(Expr::from_bytes_with_ctx(&self.expr, functions)?)?.data;
+        let expr = crate::in_steps(expr)?.data;
         let schema = schema_of(&self.fields);
         let named = DFSchema::try_from(schema.clone())?;
         let expr = create_physical_expr(&expr, &named, &ExecutionProps::new(), &Default::default())?;

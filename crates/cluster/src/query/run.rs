@@ -192,6 +192,15 @@ impl Run {
             Err(error) if error.code == ESTRANGED => Ending::Exact(
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,
             ),
+            // Only a subquery beside a join can have been asked too soon, and that takes three tables.
+            Err(error) if error.code == "bad_value" && self.publisher.latest().inputs.len() >= 3 => {
+                let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
+                let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot);
+                match self.coordinator.queries.planner.plan(self.urgent, plan).await {
+                    Ok(Some(plan)) => Ending::Exact(self.start_again(&plan).await?),
+                    _ => return Err(error),
+                }
+            }
             ending => ending?,
         };
         if matches!(ending, Ending::Exact(_)) {
@@ -224,9 +233,13 @@ impl Run {
         let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
         let plan = move || ballpark_plan::plan_exactly(&sql, &snapshot, reason);
         let plan = self.coordinator.queries.planner.plan(Priority::Background, plan).await?;
+        self.start_again(&plan).await
+    }
+
+    async fn start_again(&mut self, plan: &ExactPlan) -> Result<RecordBatch> {
         self.publisher.notice(format!("This query has no more estimates, because {}.", plan.reason));
         self.publisher.publish();
-        self.exactly(&plan, false).await
+        self.exactly(plan, false).await
     }
 
     /// Only the first time counts.

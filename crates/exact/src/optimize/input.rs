@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use ballpark_catalog::{Repeats, Stored, Summary, Table};
+use ballpark_plan::in_turn;
 use ballpark_plan::{ExactPlan, Scalar};
 use ballpark_storage::without_hugeints;
 use datafusion::catalog::{Session, TableProvider};
@@ -194,7 +195,7 @@ impl Input {
                     )
                 });
                 Condition::Predicate(
-                    Scalar::computed(&unnormalize_col(predicate.clone()), fields.collect()).ok()?,
+                    Scalar::computed(&in_turn(unnormalize_col(predicate.clone())), fields.collect()).ok()?,
                 )
             }
         };

@@ -70,7 +70,8 @@ pub fn over_keys(inner: Recipe, mut outer: OverKeys, scope: &mut Scope) -> Plann
         reach: Reach::Complete,
     };
     for predicate in &outer.having {
-        rows = Step::Filter { input: rows.into(), predicate: scope.bind(predicate, &layout)? };
+        rows =
+            Step::Filter { input: rows.into(), predicate: scope.bind(&in_turn(predicate.clone()), &layout)? };
     }
     Ok(Recipe { rows, groups, measures, distributions, ..inner })
 }
@@ -192,7 +193,10 @@ impl Lowering<'_> {
         let mut step =
             Step::Join(Box::new(Join { kind: link.kind, left, left_keys, right, condition, columns }));
         if let Some(predicate) = conjunction(link.filters.clone()).map(in_turn) {
-            step = Step::Filter { input: Box::new(step), predicate: self.scope.bind(&predicate, &layout)? };
+            step = Step::Filter {
+                input: Box::new(step),
+                predicate: self.scope.bind(&in_turn(predicate), &layout)?,
+            };
         }
         Ok((step, layout))
     }
@@ -205,7 +209,10 @@ impl Lowering<'_> {
         let computing = Fold::given([keys, values.clone()].concat(), Vec::new(), Reach::Neighbours);
         let (mut step, layout) = self.fold(&computing, self.fold(&summing, rows)?)?;
         for predicate in &of.outline.having {
-            step = Step::Filter { input: step.into(), predicate: self.scope.bind(predicate, &layout)? };
+            step = Step::Filter {
+                input: step.into(),
+                predicate: self.scope.bind(&in_turn(predicate.clone()), &layout)?,
+            };
         }
         Ok((step, layout))
     }
@@ -227,7 +234,7 @@ impl Lowering<'_> {
             Factor::Value(value) => self.scope.bind(value, layout),
             // A zero would not do here: zero times infinity is not zero.
             Factor::Test(test) if is_float => self.scope.bind(&when(test.clone(), lit(1i64)).end()?, layout),
-            Factor::Test(test) => self.scope.bind(&cast(test.clone(), DataType::Int64), layout),
+            Factor::Test(test) => self.scope.bind(&cast(in_turn(test.clone()), DataType::Int64), layout),
         };
         let terms = terms.0.iter().map(|(coefficient, factors)| {
             Ok(Term { coefficient: *coefficient, factors: factors.iter().map(bind).collect::<Planned<_>>()? })
@@ -253,7 +260,7 @@ pub fn scan(input: usize, wanted: &[Expr], scope: &Scope) -> Planned<Laid> {
     let mut filters: Vec<_> =
         ranges.map(|(&column, &(low, high))| Filter::Between { column, low, high }).collect();
     for predicate in facts.predicates.iter().sorted_by_key(|predicate| cost(predicate, scope)) {
-        filters.push(Filter::Predicate(scope.bind(predicate, &facts.columns)?));
+        filters.push(Filter::Predicate(scope.bind(&in_turn(predicate.clone()), &facts.columns)?));
     }
     let (columns, layout) =
         facts.columns.iter().cloned().enumerate().filter(|(_, it)| wanted.contains(it)).unzip();

@@ -20,12 +20,13 @@ use datafusion::optimizer::{Analyzer, Optimizer};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
-use super::Reference;
 use super::once::Ctes;
 use super::rules::{self, KeylessTables};
-use super::scopes::Doubts;
+use super::scopes::{ColumnsFirst, Doubts};
+use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
+use super::{Reference, capitals};
 use crate::dialect::{self, Coalesce, Dialect, Json, Kernel, Spelling};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
@@ -55,7 +56,8 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     // journal/what-datafusion-answers-otherwise.md.
     options.sql_parser.enable_subquery_sort_elimination = false;
 
-    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect), Arc::new(Json::Extract)];
+    let mut planners: Vec<Arc<dyn ExprPlanner>> =
+        vec![Arc::new(ColumnsFirst), Arc::new(Dialect), Arc::new(Json::Extract)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
@@ -83,7 +85,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
         windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
         analyzer: Analyzer::new(),
-        all_rules: rules::all(),
+        all_rules: rules::all(Moved::All),
         online_rules: rules::online(),
     }
 });
@@ -127,6 +129,12 @@ impl<'a> Names<'a> {
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
+        let Some(lowered) = capitals::lowered(&mut statement) else { return self.plan_as_it_is(statement) };
+        let again = || Self::within(self.snapshot, self.views.clone()).plan_as_it_is(lowered);
+        self.plan_as_it_is(statement).or_else(|error| again().map_err(|_| error))
+    }
+
+    fn plan_as_it_is(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
         *self.tables.stars.lock() = Stars::of(&statement);
         let (ctes, doubts) = (Ctes::of(&statement), Doubts::of(&statement));

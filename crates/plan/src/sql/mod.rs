@@ -6,6 +6,7 @@
 mod ahead;
 pub(crate) mod barrier;
 mod bulk;
+mod capitals;
 mod clauses;
 mod correlated;
 mod definitions;
@@ -17,6 +18,7 @@ mod grammar;
 mod grouping;
 mod library;
 mod limits;
+mod lookalikes;
 pub(crate) mod null_keys;
 pub(crate) mod once;
 pub(crate) mod order;
@@ -79,12 +81,21 @@ pub fn plan_avoiding(avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Resul
 
 /// The exact-only plan of a query that has an online one too.
 pub fn plan_exactly(sql: &str, snapshot: &Snapshot, reason: &str) -> Result<ExactPlan> {
+    typed(sql, snapshot)?.exact(reason)
+}
+
+/// For a query that has failed on a value: a plan that may never come to that row, if it has one.
+pub fn plan_cautiously(sql: &str, snapshot: &Snapshot) -> Result<Option<ExactPlan>> {
+    typed(sql, snapshot)?.cautious()
+}
+
+fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
     let mut statement = parse::parse(sql)?;
     while let ast::Statement::Explain { statement: inner, .. } = statement {
         statement = *inner;
     }
     let ast::Statement::Query(query) = statement else { return Err(Error::bug("only a query has a plan")) };
-    Typed::new(query, sql, snapshot)?.exact(reason)
+    Typed::new(query, sql, snapshot)
 }
 
 fn plan_statement(

@@ -14,7 +14,9 @@ use itertools::Itertools;
 
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
-use super::{clauses, errors, grouping, recursion, scopes, shorthand, times, unions, unsupported, using};
+use super::{
+    clauses, errors, grouping, lookalikes, recursion, scopes, shorthand, times, unions, unsupported, using,
+};
 use crate::dialect::{CELL, within_limit};
 
 const MOST_DOUBLINGS: usize = 10;
@@ -169,7 +171,7 @@ struct Prepare {
     /// For each query that the visit is in, how many levels of queries it has been seen to hold.
     heights: Vec<usize>,
     selects: usize,
-    /// The names of the tables that USING or NATURAL has joined so far.
+    /// The names of the tables that USING or NATURAL has joined so far, in the subqueries of expressions.
     merging: HashSet<String>,
     tuple_fields: usize,
     copied_bytes: usize,
@@ -310,7 +312,9 @@ impl VisitorMut for Prepare {
                     scopes::write_out_aliases(select);
                     using::qualify_merged(select, order.as_deref_mut());
                     flow(using::require_plain_merged(select, order.as_deref()))?;
-                    flow(using::keep_all_columns(select, &mut self.merging))?;
+                    flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;
+                    flow(lookalikes::tell_apart(select, order.as_deref()))?;
+                    scopes::aggregate_no_aliases(select, order);
                 }
                 _ => {}
             }

@@ -21,7 +21,10 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, unions, unknowns};
+use super::sieves::Moved;
+use super::{
+    ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
+};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -92,7 +95,17 @@ impl<'a> Typed<'a> {
     }
 
     pub fn exact(&self, reason: &str) -> Result<ExactPlan> {
-        let logical = self.optimized(&LIBRARY.all_rules, 3)?;
+        self.exact_as(self.optimized(&LIBRARY.all_rules, 3)?, reason)
+    }
+
+    /// With no subquery that could fail asked before the joins of its FROM. `None` if none would be.
+    pub fn cautious(&self) -> Result<Option<ExactPlan>> {
+        let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
+        let differs = logical != self.optimized(&LIBRARY.all_rules, 3)?;
+        differs.then(|| self.exact_as(logical, "it failed on a row that a join may drop")).transpose()
+    }
+
+    fn exact_as(&self, logical: LogicalPlan, reason: &str) -> Result<ExactPlan> {
         order::require_kept(&self.logical, &logical)?;
         let segments = online::prune(&logical, self.inputs.len())?;
         let logical = dialect::keep_signs_of_keys(logical)

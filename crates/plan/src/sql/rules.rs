@@ -33,8 +33,9 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::null_keys::NullKeys;
+use super::sieves::Moved;
 use super::stars::Stars;
-use super::{bulk, correlated, filters, sieves, simplify};
+use super::{bulk, correlated, filters, sieves, simplify, using};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 /// Again, since a condition may only now have become an equality.
@@ -51,7 +52,11 @@ pub fn online() -> Optimizer {
     ])
 }
 
-pub fn all() -> Optimizer {
+pub fn all(moved: Moved) -> Optimizer {
+    let lower_sieves = match moved {
+        Moved::All => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::All),
+        Moved::Safe => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::Safe),
+    };
     Optimizer::with_rules(vec![
         Arc::new(RewriteSetComparison::new()),
         Arc::new(Rule("flatten_unions", Some(ApplyOrder::BottomUp), |plan, _| Ok(flatten_unions(plan)))),
@@ -68,7 +73,7 @@ pub fn all() -> Optimizer {
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(NullKeys),
         Arc::new(ExtractEquijoinPredicate::new()),
-        Arc::new(Rule("lower_sieves", Some(ApplyOrder::BottomUp), |plan, _| sieves::lower(plan))),
+        Arc::new(Rule("lower_sieves", Some(ApplyOrder::BottomUp), lower_sieves)),
         Arc::new(PushDownLimit::new()),
         Arc::new(SingleDistinctToGroupBy::new()),
         Arc::new(Rule("drop_unused_columns", None, drop_unused_columns)),
@@ -186,7 +191,9 @@ impl RelationPlanner for KeylessTables {
             return Ok(RelationPlanning::Original(table.into()));
         }
         let place = self.stars.lock().place_of(&table);
+        let may_merge = self.stars.lock().has_merges && !matches!(table, TableFactor::NestedJoin { .. });
         let plan = context.plan(table)?;
+        let plan = if may_merge { using::hide_merges(plan)? } else { plan };
         let width = plan.schema().fields().len();
         place.map_or(Ok(()), |place| self.stars.lock().add(place, plan.schema()))?;
         bulk::check_columns(self.columns.fetch_add(width, Relaxed) + width)?;

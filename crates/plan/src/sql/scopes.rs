@@ -8,13 +8,15 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{TableReference, plan_err};
+use datafusion::common::{DFSchema, TableReference, plan_err};
 use datafusion::error::Result as Planned;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::utils::find_out_reference_exprs;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, NamedWindowExpr, Query, Select, SelectItem, Statement, TableAlias, TableFactor,
-    TableWithJoins, Visit, VisitMut, Visitor, VisitorMut, WindowType, visit_expressions_mut,
+    BinaryOperator, Expr, GroupByExpr, Ident, NamedWindowExpr, OrderBy, Query, Select, SelectItem, Statement,
+    TableAlias, TableFactor, TableWithJoins, Value, Visit, VisitMut, Visitor, VisitorMut, WindowType,
+    visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -27,6 +29,8 @@ use super::using::merged_by;
 
 /// What the names of [`name_subqueries`] begin with.
 const UNNAMED: &str = "unnamed_subquery_";
+/// An operator that no text can spell. DataFusion shows a planner of operators what columns there are.
+const AS_COLUMN: &str = "as a column";
 
 /// `height` is how many levels of queries the SELECT holds. So the same text gets the same names, and none hides an outer one.
 pub fn name_subqueries(select: &mut Select, height: usize) {
@@ -134,6 +138,69 @@ impl VisitorMut for Aliases<'_> {
             *expr = Expr::Nested(Box::new((*meant).clone()));
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// What an ORDER BY aggregates is a column before it is an alias, as in `SUM(w) AS w .. ORDER BY MAX(w)`. Only the planner knows
+/// which table has it, so each such name is marked for [`ColumnsFirst`].
+pub fn aggregate_no_aliases(select: &Select, order: Option<&mut OrderBy>) {
+    let Some(order) = order else { return };
+    let aliases = select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(normalize(alias)),
+        _ => None,
+    });
+    _ = VisitMut::visit(order, &mut Aggregated { aliases: aliases.collect(), aggregates: 0, subqueries: 0 });
+}
+
+struct Aggregated {
+    aliases: HashSet<String>,
+    aggregates: usize,
+    subqueries: usize,
+}
+
+impl VisitorMut for Aggregated {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        self.aggregates += usize::from(is_aggregate(expr));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        self.aggregates -= usize::from(is_aggregate(expr));
+        if self.aggregates > 0
+            && self.subqueries == 0
+            && matches!(expr, Expr::Identifier(name) if self.aliases.contains(&normalize(name)))
+        {
+            let (op, right) = (BinaryOperator::Custom(AS_COLUMN.into()), Expr::value(Value::Null).into());
+            *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Gives a name that is marked with [`AS_COLUMN`] its table, if just one has such a column.
+#[derive(Debug)]
+pub struct ColumnsFirst;
+
+impl ExprPlanner for ColumnsFirst {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Planned<PlannerResult<RawBinaryExpr>> {
+        if !matches!(&raw.op, BinaryOperator::Custom(it) if it == AS_COLUMN) {
+            return Ok(PlannerResult::Original(raw));
+        }
+        let namesakes = raw.left.try_as_col().map(|it| schema.columns_with_unqualified_name(&it.name));
+        let of_tables = namesakes.into_iter().flatten().filter(|it| it.relation.is_some()).unique();
+        Ok(PlannerResult::Planned(of_tables.exactly_one().map_or(raw.left, logical::Expr::Column)))
     }
 }
 

@@ -3,26 +3,37 @@
 //! A subquery becomes a semi or an anti join above all the joins of its FROM. If one of those could make very many pairs of one
 //! key, and the subquery asks about only one of its sides, it is moved to that side. So is a left join whose rows are then
 //! tested. `online/sizes.rs` does the same for queries with estimates.
+//!
+//! It is then asked of rows that have no partner too, and a cast in it may fail on one of those. So a query that fails is tried
+//! again with only the [safe](Moved::Safe) ones moved.
 
 use std::sync::Arc;
 
 use ballpark_catalog::Repeats;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 
 use super::Reference;
 
-pub fn lower(plan: LogicalPlan) -> Result<LogicalPlan> {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Moved {
+    All,
+    /// Those that compute nothing that could fail.
+    Safe,
+}
+
+pub fn lower(plan: LogicalPlan, moved: Moved) -> Result<LogicalPlan> {
     match &plan {
         LogicalPlan::Join(sieve) if matches!(sieve.join_type, JoinType::LeftSemi | JoinType::LeftAnti) => {
-            Ok(lowered(sieve)?.unwrap_or(plan))
+            Ok(lowered(sieve, moved)?.unwrap_or(plan))
         }
         // The filter follows in the next pass.
         LogicalPlan::Filter(filter)
             if let LogicalPlan::Join(sieve) = &*filter.input
                 && sieve.join_type == JoinType::Left
                 && filter.predicate.column_refs().iter().any(|it| sieve.right.schema().has_column(it))
-                && let Some(rows) = lowered(sieve)? =>
+                && let Some(rows) = lowered(sieve, moved)? =>
         {
             Filter::try_new(filter.predicate.clone(), rows.into()).map(LogicalPlan::Filter)
         }
@@ -31,7 +42,7 @@ pub fn lower(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The same rows, with `sieve` below every hot join that it can pass. `None` if there is no such join.
-fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
+fn lowered(sieve: &Join, moved: Moved) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Join(pairs) = &*sieve.left else { return Ok(None) };
     let terms = |join: &Join| join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter).cloned().collect();
     let (ours, theirs): (Vec<Expr>, Vec<Expr>) = (terms(sieve), terms(pairs));
@@ -42,6 +53,7 @@ fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
         || sieve.null_aware
         || has_namesakes
         || ours.iter().chain(&theirs).any(is_fixed)
+        || moved == Moved::Safe && ours.iter().any(may_fail)
     {
         return Ok(None);
     }
@@ -57,7 +69,7 @@ fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
     if may_pair_too_many(&below) {
         return Ok(None);
     }
-    sides[side] = match lowered(&below)? {
+    sides[side] = match lowered(&below, moved)? {
         Some(rows) => rows.into(),
         None if is_hot(pairs) => LogicalPlan::Join(below).into(),
         None => return Ok(None),
@@ -70,6 +82,15 @@ fn lowered(sieve: &Join) -> Result<Option<LogicalPlan>> {
     Ok(Some(LogicalPlan::Projection(Projection::try_new(columns, rows.into())?)))
 }
 
+fn may_fail(term: &Expr) -> bool {
+    let computes = |part: &Expr| match part {
+        Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => false,
+        Expr::BinaryExpr(it) => it.op.is_numerical_operators(),
+        _ => true,
+    };
+    term.exists(|part| Ok(computes(part))).unwrap_or(true)
+}
+
 fn has_subquery(term: &Expr) -> bool {
     !super::filters::subqueries(term).is_empty()
 }
@@ -80,28 +101,35 @@ fn between(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Result<Join> {
 }
 
 fn is_hot(join: &Join) -> bool {
-    let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left) * repeats(b, &join.right));
+    let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left, false) * repeats(b, &join.right, false));
     pairs.reduce(f64::min).is_some_and(|pairs| pairs >= Repeats::TOO_MANY_PAIRS)
 }
 
 /// A left join lists pairs itself, and so does one that tests more than its keys. The join above it may be what drops its hot key.
 fn may_pair_too_many(sieve: &Join) -> bool {
-    let most = |key: &Expr, rows| {
-        key.column_refs().into_iter().map(|it| repeats(&Expr::Column(it.clone()), rows)).fold(0.0, f64::max)
-    };
+    let most = |key, rows| repeats(key, rows, true);
     let mut pairs = sieve.on.iter().map(|(a, b)| most(a, &sieve.left) * most(b, &sieve.right));
     (sieve.join_type == JoinType::Left || sieve.filter.is_some())
         && pairs.all(|it| it >= Repeats::TOO_MANY_PAIRS)
 }
 
-/// How many rows one value of a stored column can have. Zero for anything else.
-fn repeats(key: &Expr, rows: &LogicalPlan) -> f64 {
+/// How many rows one value of a stored column can have. Zero for anything else, unless it `guesses` by the columns that the key is
+/// made of.
+fn repeats(key: &Expr, rows: &LogicalPlan, guesses: bool) -> f64 {
     let at = match key {
-        Expr::Cast(cast) => return repeats(&cast.expr, rows),
-        Expr::Alias(alias) => return repeats(&alias.expr, rows),
-        _ => key.try_as_col().and_then(|column| rows.schema().maybe_index_of_column(column)),
+        Expr::Cast(cast) => return repeats(&cast.expr, rows, guesses),
+        Expr::Alias(alias) => return repeats(&alias.expr, rows, guesses),
+        Expr::Column(column) => rows.schema().maybe_index_of_column(column),
+        _ => {
+            let parts = key.column_refs().into_iter().filter(|_| guesses);
+            return parts.map(|it| repeats(&Expr::Column(it.clone()), rows, guesses)).fold(0.0, f64::max);
+        }
     };
     let Some(at) = at else { return 0.0 };
+    let by_place = |input: &LogicalPlan| {
+        repeats(&Expr::Column(Column::from(input.schema().qualified_field(at))), input, guesses)
+    };
+    let by_name = || rows.inputs().into_iter().map(|input| repeats(key, input, guesses)).fold(0.0, f64::max);
     match rows {
         LogicalPlan::TableScan(scan) => {
             let column = |it: &Reference| it.table.schema.index_of(rows.schema().field(at).name()).ok();
@@ -109,12 +137,14 @@ fn repeats(key: &Expr, rows: &LogicalPlan) -> f64 {
                 .and_then(|it| Some(it.table.segments.summary::<Repeats>(column(it)?).0))
                 .unwrap_or(0.0)
         }
-        LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input),
-        LogicalPlan::SubqueryAlias(it) => {
-            repeats(&Expr::Column(Column::from(it.input.schema().qualified_field(at))), &it.input)
-        }
-        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
-            rows.inputs().into_iter().map(|input| repeats(key, input)).fold(0.0, f64::max)
+        LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input, guesses),
+        LogicalPlan::SubqueryAlias(it) => by_place(&it.input),
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => by_name(),
+        LogicalPlan::Union(it) if guesses => it.inputs.iter().map(|input| by_place(input)).sum(),
+        LogicalPlan::Window(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::Extension(_)
+            if guesses =>
+        {
+            by_name()
         }
         _ => 0.0,
     }

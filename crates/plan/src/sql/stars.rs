@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Span;
 use itertools::Itertools;
 
-use super::using::name_of;
+use super::using::{merged_by, name_of};
 
 /// As in PostgreSQL. They take about half a second.
 const MOST_COLUMNS: usize = 1_664;
@@ -31,6 +31,8 @@ pub struct Stars {
     columns: Vec<usize>,
     /// Each name in a REPLACE that no item has had so far, with the items that its `*` stands for.
     replaced: Vec<(String, Vec<Span>)>,
+    /// Whether any join has a USING or is NATURAL, and so takes columns from a `*`.
+    pub has_merges: bool,
 }
 
 impl Stars {
@@ -83,6 +85,7 @@ impl Visitor for Stars {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        self.has_merges |= !merged_by(&select.from).is_empty();
         let is_starred =
             |item: &&TableFactor| select.projection.iter().any(|column| stands_for(column, item));
         let starred = select.from.iter().flat_map(items).filter(is_starred).collect_vec();

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, TableWithJoins, WindowSpec, WindowType, visit_expressions,
 };
 
+use super::definitions::normalize;
 use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
 use super::using::merged_by;
@@ -262,11 +263,16 @@ fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool
         visit_expressions(select, find).is_break() || visit_expressions(&query.order_by, find).is_break()
     };
     let names_all = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+    // A join outside its parentheses would take the left side's too.
+    let merged = merged_by(&select.from);
+    let is_joined_by = |column: &Ident| {
+        merged.iter().filter(|it| it.as_ref().is_none_or(|it| *it == normalize(column))).count() > 1
+    };
     let merges = |operator: &JoinOperator| match operator {
         JoinOperator::FullOuter(by) | JoinOperator::Right(by) | JoinOperator::RightOuter(by) => match by {
             JoinConstraint::Using(columns) => {
                 let mut columns = columns.iter().filter_map(|name| name.0.last()?.as_ident());
-                names_all || from.joins.len() > 1 || columns.any(is_named)
+                names_all || from.joins.len() > 1 || columns.any(|it| is_named(it) || is_joined_by(it))
             }
             other => *other == JoinConstraint::Natural,
         },

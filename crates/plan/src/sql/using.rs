@@ -4,6 +4,9 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::error::Result as Planned;
+use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByKind, Query, Select,
     SelectItem, SelectItemQualifiedWildcardKind, TableFactor, TableWithJoins, VisitMut, VisitorMut,
@@ -130,13 +133,14 @@ fn bare_names(part: &impl ast::Visit) -> Vec<String> {
 }
 
 /// DataFusion's `*` leaves out what any join below has merged, even in a subquery, if that has tables of the same names.
-/// `merging` has those of all such joins so far, and gets this SELECT's.
-pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>) -> Result<()> {
+/// Those in an item of a FROM are [hidden](hide_merges) from it. `merging` has the tables of all the others so far.
+pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>, is_in_expr: bool) -> Result<()> {
     use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    let tables = tables_of(&select.from);
+    let mut tables = tables_of(&select.from);
+    tables.retain(|(_, by)| !matches!(by, Some(JoinOperator::LeftSemi(_) | JoinOperator::LeftAnti(_))));
     let names = || tables.iter().filter_map(|(table, _)| name_of(table).map(normalize));
     if !merged_by(&select.from).is_empty() {
-        merging.extend(names());
+        merging.extend(names().filter(|_| is_in_expr));
         return Ok(());
     }
     if names().filter(|name| merging.contains(name)).count() < 2 {
@@ -160,6 +164,19 @@ pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>) -> R
         "the tables of this * have the names of others that are joined with USING; name the columns";
     select.projection = items.ok_or_else(|| Error::user("unsupported", message))?.concat();
     Ok(())
+}
+
+/// A table or a subquery that has been planned, with an ON for each USING. What it merges is nothing to the query around it.
+pub fn hide_merges(item: LogicalPlan) -> Planned<LogicalPlan> {
+    super::bulk::check(&item)?;
+    item.transform_up_with_subqueries(|step| match step {
+        LogicalPlan::Join(mut join) if join.join_constraint == logical::JoinConstraint::Using => {
+            join.join_constraint = logical::JoinConstraint::On;
+            Ok(Transformed::yes(LogicalPlan::Join(join)))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
 }
 
 /// In their order, each with the join whose right side it is in.

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::typed;
 use crate::dialect::mend_floats;
 use crate::sql::parse;
-use crate::{Scalar, Statement};
+use crate::{Scalar, Statement, in_turn};
 
 /// A condition on rows with these columns. It is never NULL.
 pub fn condition(sql: &str, schema: SchemaRef) -> Result<Scalar> {
@@ -104,8 +104,10 @@ pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> 
         ));
     }
     // As in a SELECT, each condition is asked only of the rows that have passed those before it.
-    let mut tests =
-        split_conjunction(expr).into_iter().map(|it| cast(it.clone(), DataType::Boolean)).collect_vec();
+    let mut tests = split_conjunction(expr)
+        .into_iter()
+        .map(|it| cast(in_turn(it.clone()), DataType::Boolean))
+        .collect_vec();
     let last = tests.pop().unwrap_or_default().is_true();
     if tests.is_empty() {
         return bind(&last, schema);

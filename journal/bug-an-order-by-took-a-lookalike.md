@@ -1,0 +1,16 @@
+# An ORDER BY sorted by a key that looked like it
+
+**How it showed.** `GROUP BY i, j, j * (i - 4) ORDER BY j * i - 4` sorted by the third key, and a `LIMIT` kept the wrong rows. In `ORDER BY abs(max(t.x) - (SELECT max(t.x) FROM t))`,
+the subquery was taken for the group's own aggregate.
+
+**Found by.** A tester of the exact answers.
+
+**Cause.** DataFusion looks each part of an ORDER BY up among the selected columns by its name. That has no parentheses, and a subquery's is that of its column.
+
+**Fix.** A selected column that has such a lookalike is labelled, which changes its name (`sql/lookalikes.rs`).
+
+**Test.** `test_an_order_by_is_not_taken_for_*` in `tests/defects/test_names.py`.
+
+**Cost.** If that key is grouped by its place or alias, and written out again elsewhere, the query is refused. So is the second above, unless its aggregate has an alias.
+
+**Who tried to break it.** Nobody yet.
