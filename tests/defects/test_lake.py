@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import decimal
 import gzip
+import http.client
 import http.server
 import itertools
 import json
@@ -1544,3 +1545,123 @@ def test_a_load_that_fails_after_a_lost_reply_says_that_it_may_be_in(up, tmp_pat
         with pytest.raises(ballpark.Error, match="only with load_id"):
             ballpark.Client([url], cluster.token).load("t", pa.table({"n": [1]}))
         proxy.shutdown()
+
+
+@pytest.mark.parametrize("loads", [["*"], ["1", "2", "1"]])
+def test_a_struct_that_one_file_has_with_no_type_keeps_its_fields(up, tmp_path, loads):
+    cluster = up(SMALL)
+    write(tmp_path / "in/1.parquet", pa.table({"id": [1], "address": [{"city": "Oslo"}]}))
+    write(tmp_path / "in/2.parquet", pa.table({"id": [2], "address": pa.array([None])}))
+    for name in loads:
+        cluster.run("load", "t", tmp_path / f"in/{name}.parquet", "--merge-schema")
+    assert cluster.sql("SELECT DISTINCT * FROM t ORDER BY id") == [[1, "Oslo"], [2, None]]
+
+
+def test_a_struct_fills_its_fields_beside_a_column_of_its_own_name(up, tmp_path):
+    cluster, rows = up(SMALL), pa.table({"id": [3], "address": [{"city": "Oslo"}]})
+    cluster.run("load", "t", write(tmp_path / "a.json", '{"id":1,"address":"unknown"}\n{"id":2,"address":{"city":"Rome"}}\n'))
+    cluster.run("load", "t", write(tmp_path / "a.parquet", rows), "--merge-schema")
+    assert column(cluster, 'SELECT "address.city" FROM t ORDER BY id') == [None, "Rome", "Oslo"]
+    # A dotted name is still no field.
+    dotted = write(tmp_path / "b.parquet", pa.table({"price": pa.array([None]), "price.1": [7]}))
+    cluster.run("load", "u", dotted), cluster.run("load", "u", dotted)
+    assert cluster.sql("SELECT * FROM u") == [[None, 7]] * 2
+
+
+@pytest.mark.parametrize("codes", [["038.9", "38.9"], ["0123E4", "1230000"]])
+def test_a_code_with_a_point_or_an_e_keeps_its_leading_zero(up, tmp_path, codes):
+    cluster, file = up(SMALL), write(tmp_path / "a.csv", "code,amount\n{},0.5\n{},+47.5\n".format(*codes))
+    cluster.run("load", "t", file)
+    assert cluster.sql("SELECT * FROM t ORDER BY amount") == [[codes[0], 0.5], [codes[1], 47.5]]
+    cluster.sql("CREATE TABLE u (code DOUBLE, amount DOUBLE)")
+    assert not accepts(cluster, "load", "u", file)
+    cluster.run("load", "u", file, "--type", "code=DOUBLE")
+
+
+@pytest.mark.parametrize("change", ["renamed", "dropped"])
+def test_a_list_in_an_adopted_file_is_refused_once_its_fields_have_changed(up, tmp_path, change):
+    cluster, rows = up(SMALL), pa.table({"n": [1], "items": [[{"id": 3, "part": {"id": 2, "size": 1}}]]})
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.add_files([str(write(tmp_path / "a.parquet", rows))])
+    cluster.run("load", "before", tmp_path / "n/t")
+    with table.update_schema() as schema:
+        field = "items.element.part.id"
+        schema.rename_column(field, "code") if change == "renamed" else schema.delete_column(field)
+    assert "renamed or dropped" in cluster.run("load", "t", tmp_path / "n/t", check=False).stderr
+    cluster.run("load", "t", tmp_path / "n/t", "--skip", "items")
+
+
+def test_a_key_that_iceberg_spells_otherwise_in_its_files_is_loaded(up, tmp_path):
+    items = [[{"unit price": 3, "1st": {"@é": [1]}}, None], [], [None]] * 3
+    by_name = pa.array([[("a b", {"c-d": 1})]] * 9, pa.map_(pa.string(), pa.struct({"c-d": pa.int64()})))
+    cluster, rows = up(SMALL), pa.table({"n": range(9), "items": items, "by_name": by_name})
+    iceberg(tmp_path).create_table("n.t", rows.schema).append(rows)
+    cluster.run("load", "t", tmp_path / "n/t")
+    stored = [[json.loads(cell) for cell in row] for row in cluster.sql("SELECT items, by_name FROM t ORDER BY n")]
+    assert stored == [[it, {"a b": {"c-d": 1}}] for it in items]
+
+
+def with_metadata_moved(folder, to):
+    """Makes a table whose rows are 2 and 3, though by what is in `n/t/metadata` itself it has just 1."""
+    table = iceberg(folder).create_table("n.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [1]}))
+    table.transaction().set_properties({"write.metadata.path": f"file://{folder}/{to}"}).commit_transaction()
+    table.refresh().overwrite(pa.table({"n": [2, 3]}))
+    return table
+
+
+@pytest.mark.parametrize("to", ["n/t/metadata/2027", "n/t/meta", "n/t"])
+def test_an_iceberg_folder_whose_metadata_has_moved_is_not_loaded_as_it_was(up, tmp_path, store, to):
+    cluster, table, (s3, variables) = up(SMALL), with_metadata_moved(tmp_path, to), store
+    for file in filter(Path.is_file, (tmp_path / "n").rglob("*")):
+        s3.put_object(Bucket="lake", Key=str(file.relative_to(tmp_path)), Body=file.read_bytes())
+    for root in [tmp_path, "s3://lake"]:
+        assert "which metadata file is current" in cluster.run("load", "t", f"{root}/n/t", env=variables, check=False).stderr
+    cluster.run("load", "t", table.metadata_location)
+    assert column(cluster, "SELECT n FROM t ORDER BY n") == [2, 3]
+
+
+def test_the_name_that_a_pattern_is_given_hides_no_struct(embedded, tmp_path):
+    row = '{"id": 2, "event": {"id": 1}}\n'
+    write(tmp_path / "event/1.json", row), write(tmp_path / "event-2026.json", row), write(tmp_path / "event-ids.csv", "id\n5\n")
+    for pattern in ["event/*.json", "event-2026.json"]:
+        assert embedded(f"SELECT event.id FROM '{pattern}'") == [[1]]
+    embedded.client.load("log", pa.table({"event.id": [1]}))
+    assert embedded("SELECT event.id FROM log, 'event-ids.csv'") == [[1]]
+    assert embedded("SELECT event.id FROM 'event-ids.csv'") == [[5]]
+
+
+@pytest.mark.parametrize("fault", ["cut", "forbidden"])
+def test_a_listing_that_fails_does_not_make_plain_files_of_a_table(up, tmp_path, store, fault):
+    cluster, (s3, variables) = up(SMALL), store
+    for n in (1, 7):
+        deltalake.write_deltalake(tmp_path / "raw/events", pa.table({"n": [n]}), mode="overwrite")
+    write(tmp_path / "raw/plain/a.parquet", pa.table({"n": [3]}))
+    for file in filter(Path.is_file, (tmp_path / "raw").rglob("*")):
+        s3.put_object(Bucket="lake", Key=str(file.relative_to(tmp_path)), Body=file.read_bytes())
+
+    class Link(http.server.BaseHTTPRequestHandler):
+        """Spoils every listing of a folder that could be a table's log."""
+
+        def do_GET(self):
+            is_spoiled = "prefix=" in self.path and any(it in self.path for it in ["_delta_log", ".hoodie", "metadata"])
+            with contextlib.closing(http.client.HTTPConnection(variables["AWS_ENDPOINT_URL"].removeprefix("http://"))) as real:
+                real.request(self.command, self.path, None, dict(self.headers))
+                reply = real.getresponse()
+                body = reply.read()
+            self.send_response_only(403 if is_spoiled and fault == "forbidden" else reply.status)
+            for name, value in reply.getheaders():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body[:20] if is_spoiled and fault == "cut" else body)
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Link) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        through = variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{link.server_port}"}
+        sources = ["events/*.parquet", "*/*.parquet", "plain/a.parquet"]
+        loaded = [cluster.run("load", "t", f"s3://lake/raw/{it}", env=through, check=False).returncode == 0 for it in sources]
+        link.shutdown()
+    # Whoever may read a plain file need not be allowed to list what lies beside it.
+    assert loaded == [False, False, fault == "forbidden"]

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import Refused, eventually
 from test_durability import count
-from test_lake import iceberg, postgres
+from test_lake import iceberg, postgres, with_metadata_moved
 from test_operations import LONG_AGO, RECENT, expire, give_clock
 from test_security import ask, stream_of, with_payroll
 
@@ -299,6 +299,15 @@ def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(u
     if cluster.run("load", "t", tmp_path / f"{files}/*.parquet", check=False).returncode == 0:
         rows = cluster.sql("SELECT n FROM t")
         expect(rows == [[7]], rows)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_an_iceberg_folder_whose_metadata_has_moved_out_of_it_is_not_loaded_as_it_was(up, tmp_path):
+    cluster = up("--workers 1")
+    with_metadata_moved(tmp_path, "elsewhere")
+    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
+        rows = cluster.sql("SELECT n FROM t ORDER BY n")
+        expect(rows == [[2], [3]], rows)
 
 
 def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(up, tmp_path):

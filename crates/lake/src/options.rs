@@ -147,6 +147,11 @@ pub(crate) fn covers(named: &str, column: &str) -> bool {
     })
 }
 
+/// Whether a column is named as a field of this struct would be.
+pub(crate) fn is_inside(outer: &str, column: &str) -> bool {
+    column.len() > outer.len() && covers(outer, column)
+}
+
 fn pair(text: &str) -> Result<(String, String)> {
     let parts = text.rsplit_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
     let (name, value) = parts.ok_or_else(|| Error::user("bad_request", "it needs an = between two names"))?;

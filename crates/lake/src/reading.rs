@@ -12,6 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::list::Declared;
+use crate::options::is_inside;
 use crate::read::values;
 use crate::{File, Options, UNFORESEEN};
 
@@ -103,8 +104,15 @@ impl Reading {
     pub(crate) fn keeps_whole(&self, name: &str) -> bool {
         self.options.target(name).is_some_and(|target| {
             let is_it = |column: &Column| column.name.eq_ignore_ascii_case(&target);
-            self.options.type_of(&target).is_some() || self.columns.iter().any(is_it)
+            self.options.type_of(&target).is_some()
+                || self.columns.iter().any(is_it) && !self.has_fields(name)
         })
+    }
+
+    /// Whether there are columns for fields of a struct of this name. If some rows had a plain value there, it has one of its own too.
+    pub(crate) fn has_fields(&self, name: &str) -> bool {
+        let target = self.options.target(name);
+        target.is_some_and(|target| self.columns.iter().any(|column| is_inside(&target, &column.name)))
     }
 }
 

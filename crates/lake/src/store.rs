@@ -219,6 +219,17 @@ pub(crate) fn failure(error: object_store::Error) -> Error {
     }
 }
 
+/// For a look at what need not be there, and may be closed to the user. Only a store that failed leaves the question open.
+pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
+    // The stores' client has no kind of error for a listing that is refused.
+    let is_refusal =
+        |error: &Error| ["403 Forbidden", "401 Unauthorized"].iter().any(|it| error.message.contains(it));
+    match outcome {
+        Err(error) if error.code == "store_unreachable" && !is_refusal(&error) => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
+}
+
 pub(crate) fn changed() -> Error {
     Error::user("source_changed", "it changed while it was being loaded; load it once it is whole")
 }

@@ -9,6 +9,7 @@ use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 
+use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
 use ballpark_lake::Listing;
 use futures::TryStreamExt;
@@ -32,7 +33,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
     let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
     let Ok(statement) = ballpark_plan::as_written(&numbered) else { return Ok(sql.into()) };
-    let mut found = Patterns { tokens: &tokens, found: Vec::new(), names: Vec::new() };
+    let mut found = Patterns { tokens: &tokens, found: Vec::new(), names: Vec::new(), tables: Vec::new() };
     let _ = statement.visit(&mut found);
     let only_reads_them = matches!(
         statement,
@@ -48,16 +49,32 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     let (patterns, mut names) = (found.found.into_iter().collect::<Result<Vec<_>>>()?, found.names);
     let files = patterns.iter().map(|it| Files::of(&it.text)).collect::<Result<Vec<_>>>()?;
     names.extend(files.iter().zip(&patterns).filter(|(_, it)| !it.has_alias).map(|(it, _)| it.stem.clone()));
+    let mut loaded = Vec::new();
+    for files in &files {
+        loaded.push(files.load(client).await?);
+    }
+    if files.iter().any(|it| !it.is_called_by_stem()) {
+        for table in &loaded {
+            names.extend(client.schema(table).await?.iter().flat_map(structs_of));
+        }
+        // Some of these names are no table's.
+        for table in &found.tables {
+            names.extend(client.schema(table).await.iter().flatten().flat_map(structs_of));
+        }
+    }
     let mut tables = Vec::new();
-    for (Pattern { place, has_alias, .. }, files) in patterns.into_iter().zip(files) {
-        let table = files.load(client).await?;
-        // 'orders-new.csv' must not hide another `orders`.
+    for ((Pattern { place, has_alias, .. }, files), table) in patterns.into_iter().zip(files).zip(loaded) {
+        // 'orders-new.csv' must not hide another `orders`, be that a table or a struct.
         let would_hide =
             !files.is_called_by_stem() && names.iter().filter(|it| **it == files.stem).count() > 1;
         let alias = if has_alias || would_hide { String::new() } else { format!("AS \"{}\" ", files.stem) };
         tables.push((place, format!(" {table} {alias}")));
     }
     Ok(spliced(sql, tables))
+}
+
+fn structs_of(schema: &SchemaRef) -> impl Iterator<Item = String> {
+    schema.fields().iter().filter_map(|field| Some(field.name().split_once('.')?.0.to_lowercase()))
 }
 
 /// With other text in some places, which do not overlap.
@@ -83,6 +100,8 @@ struct Patterns<'a> {
     found: Vec<Result<Pattern>>,
     /// What the query calls its other tables.
     names: Vec<String>,
+    /// What the cluster calls them.
+    tables: Vec<String>,
 }
 
 impl ast::Visitor for Patterns<'_> {
@@ -91,6 +110,8 @@ impl ast::Visitor for Patterns<'_> {
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Infallible> {
         if let TableFactor::Table { name, alias, args, .. } = table {
             self.found.extend(self.pattern(name, args.as_ref(), alias.is_some()));
+            let named = name.0.last().and_then(|part| part.as_ident()).filter(|_| args.is_none());
+            self.tables.extend(named.filter(|it| it.quote_style != Some('\'')).map(|it| it.value.clone()));
         }
         let name = match table {
             TableFactor::Table { alias: Some(it), .. } | TableFactor::Derived { alias: Some(it), .. } => {

@@ -53,6 +53,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             // Under mapping by name, any ids in the files are those of whoever wrote them first.
             id: id.filter(|_| mode == ColumnMappingMode::Id),
             inner: None,
+            paths: None,
         });
     }
 

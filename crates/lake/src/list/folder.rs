@@ -11,7 +11,7 @@ use glob::{MatchOptions, Pattern};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::object::local_version;
-use crate::store::{failure, is_remote, split, store_of, wait};
+use crate::store::{failure, if_readable, is_remote, split, store_of, wait};
 use crate::{File, bad_file};
 
 /// Links can make a circle of folders.
@@ -144,19 +144,44 @@ pub fn has_files(folder: &str) -> Result<bool> {
     wait(store.list(Some(&key)).next()).transpose().map(|first| first.is_some()).map_err(failure)
 }
 
-/// The names of what a folder holds, without going through the folders under it.
+/// The names of the files that a folder holds, without going through the folders under it.
 pub fn directly_in(folder: &str) -> Result<Vec<String>> {
-    if !is_remote(folder) {
-        let entries = fs::read_dir(folder).map_err(bad_file)?.flatten();
-        return Ok(entries.map(|entry| entry.file_name().to_string_lossy().into()).collect());
-    }
-    let (store, key) = store_of(folder)?;
-    let objects = wait(store.list_with_delimiter(Some(&key))).map_err(failure)?.objects;
-    Ok(objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect())
+    let (files, _) = children(folder)?;
+    Ok(files.iter().filter_map(|file| Some(file.place.rsplit_once('/')?.1.into())).collect())
 }
 
 pub fn all_under(folder: &str) -> Result<Vec<File>> {
     under(folder, &|_| true)
+}
+
+/// The files under a folder, but for those in some of its own folders, and in any that may not be listed.
+pub fn all_beside(folder: &str, left_out: &[&str]) -> Result<Vec<File>> {
+    let (mut files, names) = if_readable(children(folder))?.unwrap_or_default();
+    for name in names.iter().filter(|name| !left_out.contains(&name.as_str())) {
+        files.extend(if_readable(all_under(&format!("{folder}/{name}")))?.unwrap_or_default());
+    }
+    Ok(files)
+}
+
+/// The files that lie right in a folder, and the names of the folders that do.
+fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
+    if is_remote(folder) {
+        let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
+        let found = wait(store.list_with_delimiter(Some(&key))).map_err(failure)?;
+        let names = found.common_prefixes.iter().filter_map(|it| it.filename().map(String::from)).collect();
+        return Ok((found.objects.into_iter().map(|object| remote(bucket, object)).collect(), names));
+    }
+    let (mut files, mut names) = (Vec::new(), Vec::new());
+    let entries = fs::read_dir(folder).map_err(bad_file)?.flatten();
+    for name in entries.filter_map(|entry| entry.file_name().into_string().ok()) {
+        let place = format!("{folder}/{name}");
+        match fs::metadata(&place) {
+            Ok(metadata) if metadata.is_dir() => names.push(name),
+            Ok(metadata) => files.push(local(place, &metadata)),
+            Err(_) => {}
+        }
+    }
+    Ok((files, names))
 }
 
 /// It may leave out the paths that are not wanted, and all below them.

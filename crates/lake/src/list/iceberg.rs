@@ -16,6 +16,7 @@ use super::folder::{self, Found};
 use super::{Declared, File, Listing, parent, require_same_store};
 use crate::bad_file;
 use crate::object::{Object, READING_BLOCK};
+use crate::store::if_readable;
 
 /// How the name of a metadata file ends. The first two are compressed.
 const METADATA: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
@@ -53,7 +54,8 @@ fn metadata_files(place: &str) -> Result<Vec<String>> {
 /// A commit that lost a race leaves two of one number, and so does a table that was dropped and made again.
 pub fn newest_metadata(place: &str) -> Result<String> {
     let depth = |file: &String| file.matches('/').count();
-    let files = metadata_files(place)?.into_iter().min_set_by_key(depth);
+    let all = metadata_files(place)?;
+    let files = all.iter().cloned().min_set_by_key(depth);
     let name_of = |file: &str| {
         let (folder, name) = metadata_stem(file)?.rsplit_once('/')?;
         folder.ends_with("/metadata").then(|| name.to_owned())
@@ -93,7 +95,7 @@ pub fn newest_metadata(place: &str) -> Result<String> {
         }
     }
     // Hadoop's catalog writes each commit under a random name first, and then notes which version is current.
-    let hint = read(&format!("{place}/metadata/version-hint.text")).ok();
+    let hint = if_readable(read(&format!("{place}/metadata/version-hint.text")))?;
     let hint = hint.and_then(|bytes| String::from_utf8_lossy(&bytes).trim().parse::<u64>().ok());
     let is_abandoned = |name: String| hint == Some(*last) && uuid::Uuid::try_parse(&name).is_ok();
     for file in files.iter().filter(|file| number(file).is_none() && !name_of(file).is_some_and(is_abandoned))
@@ -104,6 +106,16 @@ pub fn newest_metadata(place: &str) -> Result<String> {
     }
     if hint > Some(*last) {
         return Err(unknown());
+    }
+    // The commit that sets `write.metadata.path` is written there already, and leaves no sign here.
+    let deeper = all.into_iter().filter(|file| depth(file) > depth(newest));
+    let beside = folder::all_beside(place, &["data", "metadata"])?.into_iter().map(|file| file.place);
+    for file in deeper.chain(beside.filter(|file| metadata_stem(file).is_some())) {
+        let is_its_later =
+            |other: Value| other["table-uuid"] == current["table-uuid"] && is_later(&other, &current);
+        if if_readable(read_metadata(&file))?.is_some_and(is_its_later) {
+            return Err(unknown());
+        }
     }
     Ok(newest.clone())
 }
@@ -208,7 +220,20 @@ fn declared(column: &Value) -> Result<Declared> {
         data_type: field.data_type().clone(),
         id: id_of(&column["id"]),
         inner: Some(inner.collect()),
+        paths: Some(paths_in(&column["type"], field.name())),
     })
+}
+
+/// The path of every field of every struct in a type. Lists and maps add nothing to it.
+fn paths_in(of: &Value, outer: &str) -> Vec<String> {
+    let mut paths = Vec::new();
+    for field in of["fields"].as_array().into_iter().flatten() {
+        let path = format!("{outer}.{}", field["name"].as_str().unwrap_or_default());
+        paths.extend(paths_in(&field["type"], &path).into_iter().chain([path]));
+    }
+    let parts = ["element", "key", "value"].map(|part| &of[part]);
+    paths.extend(parts.into_iter().filter(|it| it.is_object()).flat_map(|it| paths_in(it, outer)));
+    paths
 }
 
 /// The id and the name of every field of every struct in a type, however deep.
@@ -262,7 +287,9 @@ fn read(location: &str) -> Result<Vec<u8>> {
         return Err(unreadable(format!("{location} is missing")));
     };
     let mut bytes = Vec::new();
-    Object::open(&file, READING_BLOCK)?.reader(0).read_to_end(&mut bytes).map_err(unreadable)?;
+    let object = Object::open(&file, READING_BLOCK)?;
+    let failed = |error| object.failure.get().cloned().unwrap_or_else(|| unreadable(error));
+    object.reader(0).read_to_end(&mut bytes).map_err(failed)?;
     Ok(bytes)
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::folder::Found;
-use crate::store::{is_remote, is_same_bucket, without_secrets};
+use crate::store::{if_readable, is_remote, is_same_bucket, without_secrets};
 use crate::{Options, bad_file};
 
 const MOST_RANGES: u64 = 1024;
@@ -59,6 +59,9 @@ pub(crate) struct Declared {
     pub id: Option<i32>,
     /// The name of each field inside it, by id, if the table goes by those.
     pub inner: Option<BTreeMap<i32, String>>,
+    /// The same fields by their paths, as `items.price`, for files that have no ids.
+    #[serde(default)]
+    pub paths: Option<Vec<String>>,
 }
 
 #[derive(Default)]
@@ -269,13 +272,15 @@ fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>
         files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
     let folders = places.flat_map(|place| std::iter::successors(parent(place), |folder| parent(folder)));
     for root in folders.filter(|folder| !is_known_plain(folder)).unique() {
-        let iceberg_root = root.strip_suffix("/data").map(|table| (table, iceberg::is_at(table)));
-        let (kind, table) = match iceberg_root {
-            // Whoever may read a file may not be allowed to list its neighbours.
-            _ if delta::is_at(root).unwrap_or(false) => ("a Delta", root),
-            Some((table, Ok(true))) => ("an Iceberg", table),
-            _ if iceberg::has_rows_at(root).unwrap_or(false) => ("an Iceberg", root),
-            _ if folder::has_files(&format!("{root}/.hoodie")).unwrap_or(false) => ("a Hudi", root),
+        // Whoever may read a file may not be allowed to list its neighbours.
+        let is_so = |look: Result<bool>| if_readable(look).map(Option::unwrap_or_default);
+        let (kind, table) = match root.strip_suffix("/data") {
+            _ if is_so(delta::is_at(root))? => ("a Delta", root),
+            Some(table) if is_so(iceberg::is_at(table))? => ("an Iceberg", table),
+            // With `write.data.path` its files may be in any folder.
+            _ if is_so(iceberg::has_rows_at(root))? => ("an Iceberg", root),
+            _ if is_so(folder::has_files(&format!("{root}/.hoodie")))? => ("a Hudi", root),
+            _ if logged.contains(root) => ("a Delta or Hudi", root),
             _ => continue,
         };
         return Err(bad_file(format!(

@@ -123,11 +123,7 @@ impl Objects {
 pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let reading: &Reading = &assembly.reading;
     // A field may hold an object in some rows and a plain value in others. It then has columns for both.
-    let has_fields = |name: &str| {
-        let prefix = format!("{}.", reading.options.target(name).unwrap_or_default());
-        reading.columns.iter().any(|column| column.name.starts_with(&prefix))
-    };
-    let mut cells = objects.cells(&|name| reading.keeps_whole(name) && !has_fields(name))?;
+    let mut cells = objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
     cells.retain(|_, cells| cells.iter().any(Option::is_some));
     let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
     let columns =

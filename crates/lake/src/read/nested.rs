@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder, UInt32Array, make_array, new_empty_array,
-    new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, StringViewArray, StringViewBuilder, UInt32Array, make_array,
+    new_empty_array, new_null_array,
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
@@ -125,6 +125,9 @@ impl Leaf {
                 _ => make_array(field.to_data().into_builder().nulls(nulls).build()?),
             };
         }
+        if self.data_type.is_nested() && *values.data_type() != self.data_type {
+            values = make_array(renamed(values.to_data(), &self.data_type)?);
+        }
         let values = plain(&values)?;
         let converted = match column.origin {
             Origin::Named => convert_as_named(&values, column),
@@ -137,6 +140,22 @@ impl Leaf {
         };
         converted.map_err(|error| error.during(format_args!("column {:?}", column.name)))
     }
+}
+
+/// The same values, in a type that differs only in the names of its fields.
+fn renamed(values: ArrayData, to: &DataType) -> Result<ArrayData> {
+    let fields = match to {
+        DataType::Struct(fields) => &fields[..],
+        DataType::List(inner)
+        | DataType::LargeList(inner)
+        | DataType::FixedSizeList(inner, _)
+        | DataType::Map(inner, _) => std::slice::from_ref(inner),
+        _ => return Ok(values),
+    };
+    let inside =
+        values.child_data().iter().zip(fields).map(|(it, field)| renamed(it.clone(), field.data_type()));
+    let inside = inside.collect::<Result<_>>()?;
+    Ok(values.into_builder().data_type(to.clone()).child_data(inside).build()?)
 }
 
 /// Floats, decimals and times may be rounded. An integer must be whole.

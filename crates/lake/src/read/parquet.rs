@@ -81,9 +81,9 @@ impl ParquetFile {
         for (root, field) in self.footer.schema().fields().iter().enumerate() {
             let declared =
                 reading.declared.as_ref().map(|all| all.iter().find(|it| is_declared_as(field, it)));
-            let (name, inner) = match declared {
-                None => (field.name(), None),
-                Some(Some(column)) => (&column.name, column.inner.as_ref()),
+            let (name, inner, paths) = match declared {
+                None => (field.name(), None, None),
+                Some(Some(column)) => (&column.name, column.inner.as_ref(), column.paths.as_ref()),
                 // A column that its table no longer declares has been dropped.
                 Some(None) => continue,
             };
@@ -92,9 +92,16 @@ impl ParquetFile {
                 Some((names, id)) => names.get(&id).cloned(),
                 None => Some(field.name().clone()),
             };
-            for leaf in leaves(&field.as_ref().clone().with_name(name), &keeps_whole, &name_now) {
-                if reading.options.target(&leaf.name).is_some() && !has_same_names(&leaf.data_type, &name_now)
-                {
+            let key_now = |outer: &str, field: &Field| match paths.filter(|_| id_of(field).is_none()) {
+                Some(paths) => {
+                    paths.contains(&format!("{outer}.{}", field.name())).then(|| field.name().clone())
+                }
+                None => name_now(field).filter(|now| [now, &as_in_avro(now)].contains(&field.name())),
+            };
+            for mut leaf in leaves(&field.as_ref().clone().with_name(name), &keeps_whole, &name_now) {
+                if let Some(keyed) = with_keys_now(&leaf.data_type, &leaf.name, &key_now) {
+                    leaf.data_type = keyed;
+                } else if reading.options.target(&leaf.name).is_some() {
                     let (name, advice) =
                         (&leaf.name, "have its table rewrite it, or leave that out with --skip");
                     return Err(bad_file(format!(
@@ -210,7 +217,13 @@ impl ParquetFile {
 }
 
 /// Refuses columns that do not match, before any row is read.
-pub fn bind(leaves: Vec<(Leaf, usize)>, file: &File, reading: &Reading) -> Result<Vec<Bound>> {
+pub fn bind(mut leaves: Vec<(Leaf, usize)>, file: &File, reading: &Reading) -> Result<Vec<Bound>> {
+    // A struct that is null throughout may have been written with no type.
+    leaves.retain(|(leaf, _)| {
+        !(leaf.data_type.is_null()
+            && reading.has_fields(&leaf.name)
+            && reading.column_for(&leaf.name).is_err())
+    });
     reading.options.require_spared(&leaves.iter().map(|(leaf, _)| leaf.source()).collect_vec())?;
     let columns = reading.bind_all(&leaves.iter().map(|(leaf, _)| leaf.name.clone()).collect_vec(), file)?;
     let wanted = leaves.into_iter().zip(columns).filter_map(|((leaf, root), at)| Some((leaf, root, at?)));
@@ -228,19 +241,41 @@ fn is_declared_as(field: &Field, column: &Declared) -> bool {
     }
 }
 
-/// Whether a value that is stored as JSON would have the keys that its table gives it now.
-fn has_same_names(of: &DataType, name_now: &dyn Fn(&Field) -> Option<String>) -> bool {
-    let is_same = |field: &FieldRef| has_same_names(field.data_type(), name_now);
-    match of {
-        DataType::Struct(fields) => {
-            fields.iter().all(|it| name_now(it).as_ref() == Some(it.name()) && is_same(it))
+/// The type of a value that is stored as JSON, with the keys that its table gives it, unless any has been renamed or dropped.
+fn with_keys_now(
+    of: &DataType,
+    path: &str,
+    key_now: &dyn Fn(&str, &Field) -> Option<String>,
+) -> Option<DataType> {
+    let inside = |field: &FieldRef, path: &str| {
+        Some(field.as_ref().clone().with_data_type(with_keys_now(field.data_type(), path, key_now)?))
+    };
+    let keyed = |field: &FieldRef| {
+        let key = key_now(path, field)?;
+        Some(inside(field, &format!("{path}.{key}"))?.with_name(key))
+    };
+    Some(match of {
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(keyed).collect::<Option<_>>()?),
+        DataType::List(item) => DataType::List(inside(item, path)?.into()),
+        DataType::LargeList(item) => DataType::LargeList(inside(item, path)?.into()),
+        DataType::FixedSizeList(item, size) => DataType::FixedSizeList(inside(item, path)?.into(), *size),
+        DataType::Map(entries, is_sorted) => {
+            let DataType::Struct(pair) = entries.data_type() else { return None };
+            let pair = DataType::Struct(pair.iter().map(|it| inside(it, path)).collect::<Option<_>>()?);
+            DataType::Map(entries.as_ref().clone().with_data_type(pair).into(), *is_sorted)
         }
-        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => is_same(item),
-        DataType::Map(entries, _) => {
-            matches!(entries.data_type(), DataType::Struct(pair) if pair.iter().all(is_same))
-        }
-        _ => true,
-    }
+        other => other.clone(),
+    })
+}
+
+/// Iceberg's writers give a field a name that Avro would allow: `unit price` is `unit_x20price` in their files.
+fn as_in_avro(name: &str) -> String {
+    let spelled = |(at, letter): (usize, char)| match letter {
+        _ if at == 0 && letter.is_numeric() => format!("_{letter}"),
+        _ if letter.is_alphanumeric() || letter == '_' => letter.into(),
+        _ => format!("_x{:X}", u32::from(letter)),
+    };
+    name.char_indices().map(spelled).collect()
 }
 
 /// The file ends with its footer, the footer's length, and four letters.

@@ -126,10 +126,13 @@ fn numbers<'a, T: ArrowPrimitiveType>(
     Ok(Arc::new(numbers.finish().with_data_type(data_type.clone())))
 }
 
-/// Of a number: whether it is more likely a postcode or a telephone number, which would lose its start.
+/// Of a number: whether it is more likely a postcode, a telephone number or a code like `038.9`, which would lose its start.
 pub fn is_code(number: &str) -> bool {
-    matches!(number.as_bytes(), [b'0' | b'+', b'0'..=b'9', ..])
-        && number.bytes().skip(1).all(|byte| byte.is_ascii_digit())
+    match number.as_bytes() {
+        [b'0', b'0'..=b'9', ..] => true,
+        [b'+', digits @ ..] => !digits.is_empty() && digits.iter().all(u8::is_ascii_digit),
+        _ => false,
+    }
 }
 
 /// Whoever chose a FLOAT expects a fraction to be rounded, but not a whole number to change, nor any to vanish.

@@ -21,7 +21,7 @@ use self::evidence::Evidence;
 pub(crate) use self::evidence::Kind;
 use self::look::{Look, Shape, look};
 use crate::list::Declared;
-use crate::options::covers;
+use crate::options::{covers, is_inside};
 use crate::read::nested::{Leaf, leaves};
 use crate::read::parquet;
 use crate::read::values::TIMESTAMP;
@@ -175,13 +175,15 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     if is_json {
         // An object that is null in some rows is no column of its own.
         let names = by_source.keys().cloned().collect_vec();
-        let has_fields =
-            |name: &str| names.iter().any(|other| other.len() > name.len() && covers(name, other));
+        let has_fields = |name: &str| names.iter().any(|other| is_inside(name, other));
         by_source
             .retain(|name, seen| !(seen.evidence.is_empty() && seen.leaves.is_empty() && has_fields(name)));
     }
     let mut by_target: IndexMap<String, Seen> = IndexMap::new();
     let sources = by_source.keys().cloned().collect_vec();
+    for name in null_structs(&by_source, reading) {
+        by_source.shift_remove(&name);
+    }
     for (source, seen) in by_source {
         let Some(target) = options.target(&source) else { continue };
         // Files may differ in the case of a name.
@@ -204,9 +206,8 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     // Any field may be skipped that JSON could have, but not one inside a value that is stored whole.
     let wholes = by_target.keys().chain(reading.columns.iter().map(|column| &column.name));
     for (skipped, whole) in options.skip.iter().cartesian_product(wholes) {
-        let is_inside =
-            options.renamed(skipped).len() > whole.len() && covers(whole, &options.renamed(skipped));
-        if is_json && is_inside && !sources.iter().any(|name| covers(skipped, name)) {
+        let is_in_it = is_inside(whole, &options.renamed(skipped));
+        if is_json && is_in_it && !sources.iter().any(|name| covers(skipped, name)) {
             let message = format!("{whole:?} is stored whole, so {skipped:?} cannot be left out of it");
             return Err(Error::user("unknown_column", message));
         }
@@ -225,6 +226,29 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         )?;
     }
     Ok(by_target)
+}
+
+/// A struct that is null throughout a file may be written there with no type, as pandas does. That is no column of its own.
+fn null_structs(by_source: &IndexMap<String, Seen>, reading: &Reading) -> Vec<String> {
+    let is_untyped = |seen: &Seen| {
+        let is_null = !seen.leaves.is_empty() && seen.leaves.iter().all(|leaf| leaf.data_type.is_null());
+        is_null && seen.evidence.is_empty() && !seen.is_in_folders
+    };
+    let is_struct = |name: &&String| {
+        let mut inside = by_source.iter().filter(|(other, _)| is_inside(name, other)).peekable();
+        match inside.peek() {
+            // A column `price.1` is no field of `price`.
+            Some(_) => inside.flat_map(|(_, seen)| &seen.leaves).any(|leaf| leaf.source().1 <= name.len()),
+            None => reading.has_fields(name) && !reading.keeps_whole(name),
+        }
+    };
+    by_source
+        .iter()
+        .filter(|(_, seen)| is_untyped(seen))
+        .map(|(name, _)| name)
+        .filter(is_struct)
+        .cloned()
+        .collect()
 }
 
 fn is_twice_in_a_file(name: &str, looks: &[Look]) -> bool {

@@ -1,0 +1,17 @@
+# A failed listing made plain files of a table
+
+**How it showed.** One broken reply from an object store let a folder or pattern that covers a Delta table load its files, with the rows that it had deleted.
+
+**Found by.** An engineer who compared loads with what the files' own readers give.
+
+**Cause.** Any error in looking for a table's log was taken for no log, though only a lack of rights was meant. A log that the first listing had shown was not believed.
+
+**Fix.** A store that fails ends the load with an error worth retrying, also where Iceberg's metadata is sought. A log that was seen counts.
+
+**Test.** `test_a_listing_that_fails_` in tests/defects/test_lake.py.
+
+**Cost.** A load of plain files can fail for a listing of the folders above them.
+
+**What is left.** A user who may not list a table's log can still load a file of it by its name, since nothing that they may see says whose it is.
+
+**Who tried to break it.** Nobody yet.

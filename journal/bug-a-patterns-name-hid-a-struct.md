@@ -1,0 +1,15 @@
+# The name that a pattern was given hid a struct
+
+**How it showed.** In the embedded cluster, `SELECT event.id FROM 'event/*.json'` gave the row's own `id`, and not that of the struct `event`.
+
+**Found by.** An engineer who compared embedded queries with DuckDB's.
+
+**Cause.** The files were called `event` unless another table of the query was.
+
+**Fix.** They are not called so if any of its files or tables has a struct of that name. `'event.json'` still is, as in DuckDB.
+
+**Test.** `test_the_name_that_a_pattern_is_given_` in tests/defects/test_lake.py.
+
+**Cost.** A request for the columns of each table of such a query.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,19 @@
+# An Iceberg folder was loaded from stale metadata
+
+**How it showed.** After `write.metadata.path` had been set, a load of the table's folder gave the rows from before that, though the newer metadata lay inside the folder.
+
+**Found by.** An engineer who compared loads with what the files' own readers give.
+
+**Cause.** Only the shallowest files under `metadata` were looked at.
+
+**Fix.** The folder is refused if later metadata of the same table lies anywhere in it, but for `data`.
+
+**Test.** `test_an_iceberg_folder_whose_metadata_has_moved_` in tests/defects/test_lake.py.
+
+**Cost.** The table's other folders are listed, and any metadata in them is read.
+
+**What is left.** A move out of the folder cannot be seen. The commit that sets the property is written to the new place, so the folder is just what it would be
+if nothing had moved and later writes had failed before their commits. Only the catalog knows, and refusing every folder would end loads by folder.
+`test_an_iceberg_folder_whose_metadata_has_moved_out_*` in tests/defects/test_remnants.py is expected to fail.
+
+**Who tried to break it.** Nobody yet.
