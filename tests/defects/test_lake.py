@@ -1665,3 +1665,25 @@ def test_a_listing_that_fails_does_not_make_plain_files_of_a_table(up, tmp_path,
         link.shutdown()
     # Whoever may read a plain file need not be allowed to list what lies beside it.
     assert loaded == [False, False, fault == "forbidden"]
+
+
+def test_a_string_keeps_its_quotes_in_a_column_that_is_named_json(up, tmp_path):
+    cluster, values = up(SMALL), [{"c": 1}, '{"c": 2}', "abc", "123", 123, "-"]
+    file = write(tmp_path / "a.json", "\n".join(json.dumps({"id": n, "p": p}) for n, p in enumerate(values)))
+    cluster.run("load", "t", file, "--type", "p=JSON", "--null", "-")
+    assert column(cluster, "SELECT p FROM t ORDER BY id") == [*map(json.dumps, values[:-1]), None]
+    assert column(cluster, "SELECT p->>'c' FROM t ORDER BY id") == ["1"] + [None] * 5
+    cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace")
+    assert column(cluster, "SELECT p FROM t WHERE id = 2") == ["abc"]
+
+
+def test_a_load_says_that_an_empty_string_among_numbers_is_null(up, tmp_path):
+    file = write(tmp_path / "a.json", '{"n": 1, "s": "a"}\n{"n": "", "s": ""}\n')
+    assert up(SMALL).run("load", "t", file).stdout.count('"" (first in row 2 of a.json) is read as NULL') == 1
+
+
+def test_a_folder_that_a_path_leaves_again_gives_no_column(up, tmp_path):
+    cluster = up(SMALL)
+    write(tmp_path / "kind=a/other/a.csv", "n\n1\n"), (tmp_path / "kind=a/year=2025").mkdir()
+    cluster.run("load", "t", "../other/a.csv", cwd=tmp_path / "kind=a/year=2025")
+    assert cluster.sql("SELECT * FROM t") == [[1, "a"]]

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::UNFORESEEN;
 use crate::reading::find;
 
+/// Stands for JSON among the types that a user names. It is stored as text, but a string keeps its quotes.
+const JSON: DataType = DataType::LargeUtf8;
+
 /// The name of a file's column, and how much of that is the name of its outermost field.
 pub(crate) type Source<'a> = (&'a String, usize);
 
@@ -67,6 +70,13 @@ pub struct Options {
 }
 
 impl Options {
+    /// With JSON as VARCHAR. A long load is known by this, so that one which an earlier release began is not loaded twice.
+    pub fn in_stored_types(&self) -> Self {
+        let mut stored = self.clone();
+        stored.types.iter_mut().filter(|it| it.1 == JSON).for_each(|it| it.1 = DataType::Utf8View);
+        stored
+    }
+
     /// Each item has the columns of one file.
     pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<Source<'a>>>) {
         let spared = BTreeSet::from_iter(files.flat_map(|columns| self.namesakes(&columns)));
@@ -133,6 +143,14 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
+        self.named_type(target).map(|named| if *named == JSON { &DataType::Utf8View } else { named })
+    }
+
+    pub(crate) fn is_named_json(&self, target: &str) -> bool {
+        self.named_type(target) == Some(&JSON)
+    }
+
+    fn named_type(&self, target: &str) -> Option<&DataType> {
         self.types
             .iter()
             .rfind(|(name, _)| name.len() == target.len() && self.means(name, target))
@@ -160,7 +178,8 @@ fn pair(text: &str) -> Result<(String, String)> {
 
 fn typed(text: &str) -> Result<(String, DataType)> {
     let (name, sql_type) = pair(text)?;
-    Ok((name, ballpark_plan::stored_type_named(&sql_type)?))
+    let is_json = sql_type.eq_ignore_ascii_case("json");
+    Ok((name, if is_json { JSON } else { ballpark_plan::stored_type_named(&sql_type)? }))
 }
 
 fn one_byte(text: &str) -> Result<u8> {

@@ -313,10 +313,16 @@ fn name_constants(file: &mut File) -> Result<()> {
         let decoded = percent_decode_str(text).decode_utf8().map(String::from);
         decoded.map_err(|_| bad_file(format!("the folder {text} is not named in UTF-8; rename it")))
     };
-    let mut constants = Vec::new();
-    for (name, value) in
-        parent(file.name()).unwrap_or_default().split('/').filter_map(|it| it.split_once('='))
-    {
+    let (mut constants, mut folders) = (Vec::new(), Vec::new());
+    for folder in parent(file.name()).unwrap_or_default().split('/') {
+        match folder {
+            "" | "." => {}
+            // The file is not under a folder that its path leaves again.
+            ".." => _ = folders.pop(),
+            _ => folders.push(folder),
+        }
+    }
+    for (name, value) in folders.into_iter().filter_map(|it| it.split_once('=')) {
         let is_null = ["__HIVE_DEFAULT_PARTITION__", "NULL"].contains(&value);
         if !name.is_empty() {
             constants.push((decoded(name)?, (!is_null).then(|| decoded(value)).transpose()?));

@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 
 use super::sniff::{Text, unread};
 use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
-use crate::reading::Assembly;
+use crate::reading::{Assembly, Column};
 use crate::{Reading, bad_file};
 
 /// Deeper objects stay JSON.
@@ -100,6 +100,15 @@ impl ObjectCutter {
 pub struct Cell<'a> {
     pub text: Cow<'a, str>,
     pub is_string: bool,
+    /// As the file has it, with any quotes.
+    json: &'a str,
+}
+
+impl Cell<'_> {
+    fn value(&self, column: &Column, is_json: bool) -> &str {
+        let is_null = || column.nulls.iter().any(|null| null == self.text.trim_ascii());
+        if is_json && !is_null() { self.json } else { &self.text }
+    }
 }
 
 /// By name, each column's cell in every row.
@@ -129,8 +138,9 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let columns =
         cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
             let column = &reading.columns[at];
+            let is_json = reading.options.is_named_json(&column.name);
             let parsed =
-                values::parse(cells.iter().map(|cell| cell.as_ref().map(|cell| &*cell.text)), column);
+                values::parse(cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json))), column);
             Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?))
         });
     assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())
@@ -162,9 +172,9 @@ impl<'a> Flattening<'a, '_> {
                 "null" => None,
                 string if string.starts_with('"') => {
                     let Unescaped(text) = serde_json::from_str(string).map_err(malformed)?;
-                    Some(Cell { text, is_string: true })
+                    Some(Cell { text, is_string: true, json: string })
                 }
-                other => Some(Cell { text: other.into(), is_string: false }),
+                other => Some(Cell { text: other.into(), is_string: false, json: other }),
             };
             self.put(cell)?;
         }

@@ -89,6 +89,8 @@ struct Sighting {
 pub struct Evidence {
     kinds: BTreeMap<Kind, Sighting>,
     nulls: BTreeMap<&'static str, Sighting>,
+    /// Where JSON first has a string with nothing in it.
+    blank: Option<String>,
     /// The most digits before and after a point.
     digits: (usize, usize),
 }
@@ -97,6 +99,9 @@ impl Evidence {
     /// `named_nulls` take the place of the usual ones.
     pub fn add(&mut self, value: &str, is_string: bool, named_nulls: &[String], place: impl Fn() -> String) {
         let value = value.trim_ascii();
+        if value.is_empty() && is_string {
+            self.blank.get_or_insert_with(&place);
+        }
         if value.is_empty() || named_nulls.iter().any(|null| null == value) {
             return;
         }
@@ -123,6 +128,7 @@ impl Evidence {
         }
         merge(&mut self.kinds, later.kinds);
         merge(&mut self.nulls, later.nulls);
+        self.blank = self.blank.take().or(later.blank);
         self.digits = (self.digits.0.max(later.digits.0), self.digits.1.max(later.digits.1));
     }
 
@@ -143,6 +149,11 @@ impl Evidence {
         let remarks = self.nulls.values().map(|seen| format!("{:?} (first in {})", seen.value, seen.place));
         let remark = format!("{} is read as NULL", remarks.format(" and "));
         (!self.nulls.is_empty()).then(|| (self.nulls.keys().map(|null| null.to_string()).collect(), remark))
+    }
+
+    /// A remark for a column that is not text.
+    pub fn about_blanks(&self) -> String {
+        self.blank.iter().map(|place| format!("\"\" (first in {place}) is read as NULL")).collect()
     }
 
     /// The type, and why.

@@ -305,6 +305,7 @@ impl Seen {
             (self.is_in_folders && known.is_none() && self.leaves.is_empty(), "from the names of folders"),
             (true, &why),
             (true, &about_nulls),
+            (data_type != DataType::Utf8View, &self.evidence.about_blanks()),
             (has_zones && data_type == TIMESTAMP, "times with a zone are stored in UTC"),
             (known.is_none() && is(DataType::is_nested), "as JSON"),
         ];

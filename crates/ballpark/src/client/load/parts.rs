@@ -38,6 +38,7 @@ impl Job<'_> {
     /// It is the same whenever the same command is run, from whichever folder.
     pub(super) fn staging_key(&self) -> String {
         let Target { sources, reading, shard_key, time_column, .. } = self.target;
+        let reading = reading.in_stored_types();
         let absolute: Vec<_> = sources.iter().map(|source| from_anywhere(source)).collect();
         let mut command = match self.has_former_key {
             true => {
