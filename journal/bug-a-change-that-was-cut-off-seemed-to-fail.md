@@ -16,4 +16,9 @@ The first fix gave every such change `outcome_unknown`, and not as transient. Th
 
 **Who tried to break it.** A second engineer, who did not write it, counted up by UPDATEs over HTTP, PostgreSQL and Flight SQL through nine pauses of workers,
 coordinators and the catalog, and looked after each. Of 15 errors, nine said that the outcome was unknown, and four of those had committed. None of the other six had. The
-changed test was checked too, and asks more than before. That was the first fix. Nobody yet has tried the second.
+changed test was checked too, and asks more than before. That was the first fix.
+A third engineer, who did not write it, tried the second with 3,327 writes over HTTP, the command line, Python, PostgreSQL and Flight SQL, through 38 pauses and
+dropped links, on both catalogs. None of the 690 that were told that nothing was changed took effect. Of 167 in doubt, 120 did, and no update or insert counted
+twice. An undo still ends with `cut_off` though it takes effect, and only its words say that it may have. The changed test is as strict as both earlier ones: it asks
+each case for its one code and its advice, counts the rows after `cut_off`, and fails on the first fix. It no longer asks that the doubt be not transient, and it
+tries no client; a resume of such a change was refused.

@@ -13,4 +13,6 @@ a guess of its rows was right. With `staging`, the rows went among those that th
 
 **Cost.** A repeat whose table has been renamed and closed to its loader meanwhile is refused, and not recognised.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent a closed table's load id in five loads and two publications into other names, and reached
+nothing of it. Ten repeats after a renaming doubled no row. But an id that is sent to the table's old name still tells its new one, and a refused repeat can be told
+that nothing was loaded though its first attempt is in.

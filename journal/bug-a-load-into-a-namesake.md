@@ -16,3 +16,4 @@
 refused, and a restore brought back both of two namesakes. `ballpark.public.orders` still made a second table.
 Another tester who did not write it tried 15 names, with and without `--replace`. Capitals and `public.` were refused. `"Mixed"` in its quotes, `"public"."orders"` and `ballpark.public.orders` still made a second table.
 A third found that a name in backticks did. It is refused too now, in the same test.
+A fourth, who did not write that, tried nine spellings, six with backticks. None that SQL takes for an existing table made a second.

@@ -22,3 +22,5 @@ A second engineer, who did not write it, found the rows in once through links to
 `/dev/fd/0`, whose real path has the process's id: the same command counted twice. So did a second run by a link to the file itself, by `file://`, by a pattern for the
 folder, or with the files in another order.
 A path that leads into `/proc` now stays as it was written: `test_a_long_load_from_a_numbered_pipe_*`. Those others are other commands, and so other loads, as the manual has it.
+Another, who did not write that, lost the reply to a long load and ran it again, from `<(cat file)`, `/dev/stdin`, two numbers under `/dev/fd` and two paths under
+`/proc/self`. The rows were in once each time.

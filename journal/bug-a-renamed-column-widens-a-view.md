@@ -13,4 +13,6 @@ join by others, the change is refused (`require_same_bindings`). A table that an
 
 **Cost.** Such a view must be replaced or dropped first. Each view above the table is planned twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 20 changes under views with subqueries and joins, also by `--merge-schema` and as a loader.
+Most were refused, or left the view the same or failing. Three showed hidden values: two that were made while an earlier renaming, of a column or of the table, had
+left the view failing, and one under a view that names the columns of a `*` by position.

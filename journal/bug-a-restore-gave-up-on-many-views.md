@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, restored 500 views of a closed table, which took 14 s. All came back. No node failed meanwhile.

@@ -16,7 +16,6 @@ A backup has only the rows that are in the table.
 
 **With no other running.** The rows stayed in its folder then, and were lost if it was retired. Now it loads whatever nobody takes, within the same 5 s and under the same
 names. So such a stop adds a version to the catalog. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
-Nobody has tried to break this part yet.
 
 **What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. They also stay if it is the only coordinator and `query_history` is yet
 to be made, which the first reader or the first ten minutes do. Loading then was not tried: it would add a table to every short-lived cluster at its first stop.
@@ -24,3 +23,5 @@ That case of `test_an_only_coordinator_*` is expected to fail.
 
 **Who tried to break it.** A tester who did not write it stopped one, two or all of three coordinators under load, also while the others were paused, and then
 retired one. Each of 2,414 answered queries was in the history once.
+A second engineer, who did not write the loading, stopped a coordinator while the other was stopped or paused, while the workers were paused for the whole 5 s or
+nearly, and with the whole cluster. Once all ran again, each of 150 queries was there once. None was retired.

@@ -13,4 +13,6 @@ So did one after a table had been given a name of 70,000 characters.
 
 **Cost.** Those refusals. A new name has at most 4,096 bytes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, was refused such names and time columns by `CREATE TABLE AS` and `RENAME TO` too, restored a name
+of 4,096 bytes, and upgraded and restored a cluster that had such tables. But a shard key with a name of 70,000 characters still stopped a restore. And a table with
+a name of 5,000 bytes now comes back under a shortened one, so a view of it is left out, with a warning.

@@ -17,6 +17,8 @@ Correcting, replacing and renaming already took an admin.
 not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made count.
 
 **A sibling.** A loader's rights were checked only as a load began, and the loader decides how long its rows take to come. They are now checked again just before
-the commit, for `INSERT` too. `test_a_load_that_began_before_*` in `tests/defects/test_remnants.py` shows it. Nobody has yet tried to break that.
+the commit, for `INSERT` too. `test_a_load_that_began_before_*` in `tests/defects/test_remnants.py` shows it.
 
 **Who tried to break it.** A third engineer, who did not write it, named the table in the view in 18 ways, of which nine are accepted, and as a loader tried inserts and loads under other spellings, a rename, a view in its place, the loader's own view as the filter, and a closed view between. No view showed more.
+Another, who did not write the check at the commit, made the view during a load, a staged load and an `INSERT`, and revoked during a load. Each was refused. But a
+publication of staged rows, whose body was sent slowly while the view was made, went in and widened it.
