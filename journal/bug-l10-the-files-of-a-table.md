@@ -16,9 +16,14 @@
 a file is a table's if a metadata file and a manifest lie right in its `metadata`. That costs a third request for each folder, and plain files that were put inside a table's folder
 need `--format`. `test_the_files_of_an_iceberg_table_*` and `test_plain_files_load_beside_*` in `tests/defects/test_remnants.py` test it.
 
+**Outside `metadata`.** The files of a table that was made with a `write.metadata.path` still loaded too. Files under a `data` whose names have a UUID, as Iceberg's writers give them,
+are now refused if metadata and a manifest lie in that folder's parent, or in one of up to 16 folders beside it. That costs such files a request for each.
+`test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it, and nobody has tried to break it yet. Metadata that lies further off is not found, and the case `elsewhere` is expected to fail.
+Searching every folder under every folder above a file would go through the whole disk or bucket for each load.
+
 **What is left.** Files that a table keeps outside its own folder altogether still load as plain files if a pattern names them. No folder above them leads to the table, and
 their bytes are those of a plain copy, which must load. Refusing by what a writer leaves in the footer was not tried: it would refuse such copies too.
-The case `elsewhere` of that first test is expected to fail.
+The case `elsewhere` of `test_the_files_of_an_iceberg_table_are_refused_outside_*` is expected to fail.
 
 **Who tried to break it.** A second engineer, who did not write it, reached a Delta table's files by a link, which loaded them
 (bug-links-across-sources.md).

@@ -310,6 +310,18 @@ def test_an_iceberg_folder_whose_metadata_has_moved_out_of_it_is_not_loaded_as_i
         expect(rows == [[2], [3]], rows)
 
 
+@pytest.mark.parametrize("metadata", ["n/t/meta", "n/t", pytest.param("elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
+def test_the_files_of_an_iceberg_table_are_refused_wherever_its_metadata_lies(up, tmp_path, metadata):
+    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
+    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.metadata.path": f"file://{tmp_path}/{metadata}"})
+    table.append(old), table.overwrite(new)
+    for source in ["n/t/data", "n/t/**/*.parquet"]:
+        refusal = cluster.run("load", "t", tmp_path / source, check=False).stderr
+        expect("an Iceberg table" in refusal, refusal)
+    cluster.run("load", "u", table.metadata_location)
+    assert cluster.sql("SELECT n FROM u") == [[7]]
+
+
 def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(up, tmp_path):
     cluster, lake = up("--workers 1"), tmp_path / "lake"
     (lake / "files").mkdir(parents=True), (lake / "metadata").mkdir()

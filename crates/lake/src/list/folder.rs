@@ -164,7 +164,7 @@ pub fn all_beside(folder: &str, left_out: &[&str]) -> Result<Vec<File>> {
 }
 
 /// The files that lie right in a folder, and the names of the folders that do.
-fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
+pub fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
     if is_remote(folder) {
         let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
         let found = wait(store.list_with_delimiter(Some(&key))).map_err(failure)?;

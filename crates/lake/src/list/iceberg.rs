@@ -11,6 +11,7 @@ use ballpark_error::{Error, Result};
 use flate2::read::MultiGzDecoder;
 use itertools::Itertools;
 use serde_json::Value;
+use uuid::fmt::Hyphenated;
 
 use super::folder::{self, Found};
 use super::{Declared, File, Listing, parent, require_same_store};
@@ -22,6 +23,8 @@ use crate::store::if_readable;
 const METADATA: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
 /// Of one that has been decompressed.
 const MOST_METADATA_BYTES: u64 = 256 << 20;
+/// A table has few folders of its own.
+const MOST_NEIGHBOURS: usize = 16;
 /// The status of a manifest's entry for a file that has left the table.
 const REMOVED: i64 = 2;
 
@@ -32,8 +35,32 @@ pub fn is_at(place: &str) -> Result<bool> {
 /// Stricter than [`is_at`], for a folder that nothing else suggests is a table's: a metadata file and a manifest lie
 /// right in its `metadata`.
 pub fn has_rows_at(place: &str) -> Result<bool> {
-    let folder = format!("{place}/metadata");
-    let names = folder::directly_in(&folder)?;
+    is_metadata_folder(&format!("{place}/metadata"))
+}
+
+/// Whether a table keeps its metadata here, or in a folder of any name right under it, as `write.metadata.path` allows.
+pub fn has_metadata_near(place: &str) -> Result<bool> {
+    let (_, names) = folder::children(place)?;
+    let others = names.iter().filter(|name| *name != "data").take(MOST_NEIGHBOURS);
+    for folder in others.map(|name| format!("{place}/{name}")).chain([place.into()]) {
+        if if_readable(is_metadata_folder(&folder))? == Some(true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Iceberg's writers put a UUID in a file's name. So does Spark in a plain one's, which it calls `part-`.
+pub fn is_named_as_data(place: &str) -> bool {
+    let name = place.rsplit('/').next().unwrap_or_default();
+    let is_uuid = |part: &[u8]| uuid::Uuid::try_parse_ascii(part).is_ok();
+    name.ends_with(".parquet")
+        && !name.starts_with("part-")
+        && name.as_bytes().windows(Hyphenated::LENGTH).any(is_uuid)
+}
+
+fn is_metadata_folder(folder: &str) -> Result<bool> {
+    let names = folder::directly_in(folder)?;
     Ok(names.iter().any(|name| metadata_stem(name).is_some())
         && names.iter().any(|name| name.ends_with(".avro")))
 }

@@ -270,6 +270,8 @@ fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>
     let real = real.collect_vec();
     let places =
         files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
+    // Many a folder is called `data`, and its neighbours may be large.
+    let may_be_icebergs = places.clone().any(|place| iceberg::is_named_as_data(place));
     let folders = places.flat_map(|place| std::iter::successors(parent(place), |folder| parent(folder)));
     for root in folders.filter(|folder| !is_known_plain(folder)).unique() {
         // Whoever may read a file may not be allowed to list its neighbours.
@@ -277,6 +279,9 @@ fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>
         let (kind, table) = match root.strip_suffix("/data") {
             _ if is_so(delta::is_at(root))? => ("a Delta", root),
             Some(table) if is_so(iceberg::is_at(table))? => ("an Iceberg", table),
+            Some(table) if may_be_icebergs && is_so(iceberg::has_metadata_near(table))? => {
+                ("an Iceberg", table)
+            }
             // With `write.data.path` its files may be in any folder.
             _ if is_so(iceberg::has_rows_at(root))? => ("an Iceberg", root),
             _ if is_so(folder::has_files(&format!("{root}/.hoodie")))? => ("a Hudi", root),
