@@ -124,7 +124,6 @@ def test_a_cancel_that_reaches_another_coordinator_is_passed_on(up):
     assert b"C57014" in wire.receive(b"E")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError)
 def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_spares_the_next_statement(up):
     cluster = up("--workers 1 --coordinators 2")
     wire = Wire(cluster)
@@ -135,6 +134,20 @@ def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_spares_the_next_stat
         wire.send(b"Q", b"SELECT 1\0")
         cluster.resume("coordinator-0")
         assert b"C57014" not in wire.receive(b"E", b"C")
+
+
+@pytest.mark.parametrize("seconds", [0, 8])
+def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_ends_its_own_statement(up, seconds):
+    cluster = up("--workers 1 --coordinators 2")
+    wire = Wire(cluster)
+    wire.send(b"Q", ENDLESS.encode() + b"\0")
+    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
+    cluster.pause("coordinator-0")
+    wire.cancel()
+    time.sleep(seconds)
+    cluster.resume("coordinator-0")
+    eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 30)
+    assert b"C57014" in wire.receive(b"E")
 
 
 def test_rare_spellings_mean_what_they_do_in_duckdb(up):

@@ -29,7 +29,7 @@ pub use exact::{ExactLimits, Room, execute_here, trusted_rules};
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
-pub use query::{Interrupt, QueryRequest, RunningQuery, State, Unread, Update};
+pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, State, Unread, Update};
 pub use upkeep::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, UpkeepOptions, UpkeepStatus, ViewsToRestore,
 };

@@ -1,59 +1,157 @@
 //! Cancels that name a client's connection, as PostgreSQL's do. Each comes on a connection of its own, which a load
 //! balancer may give to any coordinator.
+//!
+//! Such a cancel names no statement. Its client sends nothing more until it is let go, which is after a second at most,
+//! but a paused coordinator may hear of it much later. So it is passed on in two steps, neither of which can do harm by
+//! being late: ask which exchange the connection is in and for how long, and end that one if it began before the client
+//! was let go. No clocks are compared.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use ballpark_transport::{Request, Router};
-use futures::future::{BoxFuture, join_all};
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Peers, Request, Router};
+use futures::future::{ready, select_ok};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::cancel::PATIENCE;
+use super::run::until;
 use crate::Coordinator;
 
+/// How long a cancel waits for a coordinator that is silent.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// Any stranger can send one. So only these many wait for longer than their clients do.
+static MAY_OUTSTAY: Semaphore = Semaphore::const_new(256);
+
 /// It needs no token, since only the connection's client knows the secret.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Interrupt {
     pub connection: i32,
     pub secret: Vec<u8>,
 }
 
-impl Request for Interrupt {
-    const METHOD: &'static str = "interrupt";
-    /// Whether there is such a connection.
-    type Reply = bool;
+#[derive(Serialize, Deserialize)]
+struct FindExchange(Interrupt);
+
+impl Request for FindExchange {
+    const METHOD: &'static str = "find_exchange";
+    /// The number and the age of the connection's latest.
+    type Reply = Option<(u64, Duration)>;
 }
 
-type Obey = dyn Fn(Interrupt) -> BoxFuture<'static, bool> + Send + Sync;
+#[derive(Serialize, Deserialize)]
+struct EndExchange(Interrupt, u64);
 
-/// Whatever holds this coordinator's connections, once it serves any.
+impl Request for EndExchange {
+    const METHOD: &'static str = "end_exchange";
+    type Reply = ();
+}
+
+struct Exchange {
+    number: u64,
+    began: Instant,
+    cancelled: CancellationToken,
+}
+
+/// The latest exchange of each of this coordinator's connections.
 #[derive(Default)]
-pub(super) struct Connections(OnceLock<Box<Obey>>);
+pub(super) struct Connections(Mutex<HashMap<Interrupt, Exchange>>);
 
 impl Connections {
-    async fn interrupt(&self, interrupt: Interrupt) -> bool {
-        let Some(obey) = self.0.get() else { return false };
-        obey(interrupt).await
+    fn find(&self, key: &Interrupt) -> Option<(u64, Duration)> {
+        self.0.lock().get(key).map(|exchange| (exchange.number, exchange.began.elapsed()))
+    }
+
+    fn end(&self, key: &Interrupt, number: u64) {
+        if let Some(exchange) = self.0.lock().get(key).filter(|exchange| exchange.number == number) {
+            exchange.cancelled.cancel();
+        }
+    }
+}
+
+/// A connection that cancels can find, until this is dropped.
+pub struct Interruptible {
+    connections: Arc<Connections>,
+    key: Interrupt,
+}
+
+impl Interruptible {
+    /// Cancels that came before are forgotten.
+    pub fn begin_exchange(&self) -> CancellationToken {
+        let (mut connections, cancelled) = (self.connections.0.lock(), CancellationToken::new());
+        let number = connections.get(&self.key).map_or(0, |last| last.number + 1);
+        connections.insert(
+            self.key.clone(),
+            Exchange { number, began: Instant::now(), cancelled: cancelled.clone() },
+        );
+        cancelled
+    }
+}
+
+impl Drop for Interruptible {
+    fn drop(&mut self) {
+        self.connections.0.lock().remove(&self.key);
     }
 }
 
 pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    let connections = coordinator.queries.connections.clone();
-    router.call(move |interrupt: Interrupt| {
-        let connections = connections.clone();
-        async move { Ok(connections.interrupt(interrupt).await) }
-    })
+    let [to_find, to_end] = [(); 2].map(|()| coordinator.queries.connections.clone());
+    router.call(move |FindExchange(key)| ready(Ok(to_find.find(&key)))).call(
+        move |EndExchange(key, number)| {
+            to_end.end(&key, number);
+            ready(Ok(()))
+        },
+    )
 }
 
 impl Coordinator {
-    pub fn on_interrupt(&self, obey: Box<Obey>) {
-        _ = self.queries.connections.0.set(obey);
+    pub fn interruptible(&self, key: Interrupt) -> Interruptible {
+        Interruptible { connections: self.queries.connections.clone(), key }
     }
 
-    pub async fn interrupt(&self, interrupt: Interrupt) {
-        if !self.queries.connections.interrupt(interrupt.clone()).await {
-            let others = self.others();
-            join_all(others.iter().map(|other| timeout(PATIENCE, self.peers.call(other, &interrupt)))).await;
+    /// Its client may be let go once this returns.
+    pub async fn interrupt(&self, key: Interrupt) {
+        if let Some((number, _)) = self.queries.connections.find(&key) {
+            return self.queries.connections.end(&key, number);
+        }
+        let (peers, others, held_until) = (self.peers.clone(), self.others(), Instant::now() + PATIENCE);
+        if others.is_empty() {
+            return;
+        }
+        let passing = tokio::spawn(async move {
+            let place = MAY_OUTSTAY.try_acquire();
+            let asked = others.iter().map(|other| Box::pin(pass_on(&peers, other, &key, held_until)));
+            _ = timeout(if place.is_ok() { LONGEST_WAIT } else { PATIENCE }, select_ok(asked)).await;
+        });
+        _ = timeout(PATIENCE, passing).await;
+    }
+}
+
+/// Fails if the connection is not that coordinator's.
+async fn pass_on(peers: &Peers, other: &str, key: &Interrupt, held_until: Instant) -> Result<()> {
+    let found = call_once_it_answers(peers, other, &FindExchange(key.clone())).await?;
+    let (number, age) =
+        found.ok_or_else(|| Error::user("unknown_connection", "it is another's, or closed"))?;
+    if age >= held_until.elapsed() {
+        call_once_it_answers(peers, other, &EndExchange(key.clone(), number)).await?;
+    }
+    Ok(())
+}
+
+async fn call_once_it_answers<R: Request>(peers: &Peers, other: &str, request: &R) -> Result<R::Reply> {
+    loop {
+        match peers.call(other, request).await {
+            Err(error) if error.code == "unreachable" => {
+                sleep(ASK_AGAIN_AFTER).await;
+                until(|| !peers.is_silent(other)).await;
+            }
+            reply => return reply,
         }
     }
 }

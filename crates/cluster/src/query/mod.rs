@@ -53,7 +53,7 @@ use tracing::Instrument;
 use self::admission::{Admission, Ticket};
 use self::cancel::Undelivered;
 pub(crate) use self::cancel::{coordinator_routes, worker_routes};
-pub use self::interrupts::Interrupt;
+pub use self::interrupts::{Interrupt, Interruptible};
 use self::metrics::Metrics;
 use self::planner::Planner;
 use self::publisher::Publisher;

@@ -1,27 +1,24 @@
 //! A client sends one cancel, at any moment of an exchange: from its first message until the server is ready again.
 
-use std::future::pending;
-
+use ballpark_cluster::Interruptible;
 use ballpark_error::{Error, Result};
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use pgwire::api::ConnectionHandle;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone)]
-pub struct Cancel(Shared<BoxFuture<'static, ()>>);
+pub struct Cancel(CancellationToken);
 
 impl Cancel {
     /// Those that came before are forgotten.
-    pub async fn watch(connection: &ConnectionHandle) -> Self {
-        Self(connection.start_query().await.map(drop).boxed().shared())
+    pub fn watch(connection: &Interruptible) -> Self {
+        Self(connection.begin_exchange())
     }
 
     pub fn never() -> Self {
-        Self(pending().boxed().shared())
+        Self(CancellationToken::new())
     }
 
     pub fn check(&self) -> Result<()> {
-        self.0.clone().now_or_never().map_or(Ok(()), |()| Err(cancelled()))
+        if self.0.is_cancelled() { Err(cancelled()) } else { Ok(()) }
     }
 
     /// The work does not begin if the cancel has come already.
@@ -30,7 +27,7 @@ impl Cancel {
         tokio::select! {
             biased;
             done = work => done,
-            () = self.0.clone() => Err(cancelled()),
+            () = self.0.cancelled() => Err(cancelled()),
         }
     }
 }

@@ -21,19 +21,17 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_cluster::Interrupt;
+use ballpark_cluster::Interruptible;
 use ballpark_error::{Error, Result};
 use ballpark_plan::afford_tokens;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use pgwire::api::{ConnectionHandle, ConnectionManager};
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
-use pgwire::messages::startup::SecretKey;
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -66,19 +64,11 @@ const MAX_KEPT_VALUE_BYTES: usize = 16 << 10;
 
 pub struct Postgres {
     gateway: Arc<Gateway>,
-    /// A cancel arrives on a connection of its own, and finds its target here.
-    connections: Arc<ConnectionManager>,
 }
 
 impl Postgres {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        let connections = Arc::<ConnectionManager>::default();
-        let known = connections.clone();
-        gateway.coordinator.on_interrupt(Box::new(move |Interrupt { connection, secret }| {
-            let known = known.clone();
-            async move { known.cancel(connection, &SecretKey::Bytes(secret.into())).await }.boxed()
-        }));
-        Self { gateway, connections }
+        Self { gateway }
     }
 
     pub async fn serve(
@@ -91,11 +81,11 @@ impl Postgres {
         let greeting =
             timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
         let Some(Greeted { wire, token, key, options }) = greeting.await?? else { return Ok(()) };
-        let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
+        let cancels = self.gateway.coordinator.interruptible(key);
         let mut conversation = Conversation {
             wire,
             session: Session::new(self.gateway.clone(), earshot, token, options),
-            cancel: Cancel::watch(&cancels).await,
+            cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
@@ -112,7 +102,7 @@ impl Postgres {
 struct Conversation {
     wire: Wire,
     session: Session,
-    cancels: Arc<ConnectionHandle>,
+    cancels: Interruptible,
     cancel: Cancel,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
@@ -193,7 +183,7 @@ impl Conversation {
                 if matches!(message, In::Flush(_)) {
                     continue;
                 }
-                self.cancel = Cancel::watch(&self.cancels).await;
+                self.cancel = Cancel::watch(&self.cancels);
             }
             ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
             self.moved.clear();

@@ -10,7 +10,6 @@ use futures::{SinkExt, StreamExt};
 use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, protocol_negotiation};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
-use pgwire::messages::cancel::CancelRequest;
 use pgwire::messages::extendedquery::Parse;
 use pgwire::messages::simplequery::Query;
 use pgwire::messages::startup::{Authentication, ParameterStatus, PasswordMessageFamily};
@@ -42,7 +41,7 @@ pub struct Greeted {
     pub wire: Wire,
     pub token: String,
     /// What will cancel its queries.
-    pub key: CancelRequest,
+    pub key: Interrupt,
     pub options: Settings,
 }
 
@@ -88,8 +87,8 @@ pub async fn greet(
 
     let mut client = client.map_codec(|bounded| bounded.codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
-    let key = CancelRequest::new(rand::random_range(1..i32::MAX), secret.clone());
-    client.set_pid_and_secret_key(key.pid, secret);
+    let key = Interrupt { connection: rand::random_range(1..i32::MAX), secret: secret.to_bytes().into() };
+    client.set_pid_and_secret_key(key.connection, secret);
     let mut parameters = DefaultServerParameterProvider::default();
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
     parameters.is_superuser = false;
