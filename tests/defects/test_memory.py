@@ -209,7 +209,6 @@ def test_a_sort_around_a_subquerys_bounds_spills(up):
             assert_same(db.execute(f"SELECT s, m_low FROM {groups} {rest}").fetchall(), wanted, ordered=True)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError)
 def test_many_queries_with_long_keys_keep_a_coordinator_within_its_memory(start):
     cluster = start("--workers 1 --layout fixed --coordinator-flag=--memory=512")
     cluster.load("t", "SELECT i AS id, repeat(md5(i::TEXT), 30) AS s FROM range(40000) r(i)")

@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::transport::Endpoint;
-use tonic::{Code, Status};
+use tonic::{Code, Response, Status, Streaming};
 use tower::ServiceExt;
 use uuid::Uuid;
 
@@ -302,6 +302,32 @@ pub(crate) async fn unary(
     lease: Option<Uuid>,
     message: Bytes,
 ) -> Result<Bytes, Status> {
+    ask(channel, method, lease, message).await?.read().await
+}
+
+/// A reply that has begun to come. Dropping it turns the rest away.
+pub(crate) struct Coming(Response<Streaming<Bytes>>);
+
+impl Coming {
+    /// Zero from a release that does not say.
+    pub fn bytes(&self) -> usize {
+        let said = self.0.metadata().get(wire::BYTES_HEADER);
+        said.and_then(|bytes| bytes.to_str().ok()?.parse().ok()).unwrap_or(0)
+    }
+
+    pub async fn read(self) -> Result<Bytes, Status> {
+        let mut body = self.0.into_inner();
+        let reply = body.message().await?.ok_or_else(|| Status::internal("its reply is empty"))?;
+        body.trailers().await.map(|_| reply)
+    }
+}
+
+pub(crate) async fn ask(
+    channel: BoxCloneSyncChannel,
+    method: &str,
+    lease: Option<Uuid>,
+    message: Bytes,
+) -> Result<Coming, Status> {
     let path = format!("{}{method}", wire::CALL_PATH).try_into().map_err(|_| Status::internal(method))?;
     let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
     client.ready().await.map_err(|error| Status::from_error(error.into()))?;
@@ -311,7 +337,7 @@ pub(crate) async fn unary(
             .metadata_mut()
             .insert(wire::LEASE_HEADER, lease.to_string().parse().expect("a UUID is ASCII"));
     }
-    Ok(client.unary(request, path, Frames).await?.into_inner())
+    client.server_streaming(request, path, Frames).await.map(Coming)
 }
 
 /// A request that is out. While there is one, the node is sent pulses.

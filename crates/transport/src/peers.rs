@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use crate::lease::Renew;
-use crate::link::{Link, Traffic, unary};
+use crate::link::{Link, Traffic, ask, unary};
 use crate::stages::StageChannels;
 use crate::{Credentials, Request, wire};
 
@@ -48,10 +48,26 @@ impl Peers {
 
     /// Runs a task under a lease, which is renewed while this future lives. Dropping it cancels the task.
     pub async fn run<R: Request>(&self, address: &str, task: &R) -> Result<R::Reply> {
-        let link = self.link(address)?;
-        let lease = Some(Uuid::new_v4());
-        let sent = unary(link.channel(), R::METHOD, lease, wire::encode(task)?);
-        wire::decode(&link.await_reply(lease, sent).await?)?
+        Ok(self.run_with_room(address, task, |_| Ok(())).await?.0)
+    }
+
+    /// The same, but the reply is read only if `make_room` accepts its size. What that gives is returned with it.
+    pub async fn run_with_room<R: Request, Room>(
+        &self,
+        address: &str,
+        task: &R,
+        make_room: impl FnOnce(usize) -> Result<Room>,
+    ) -> Result<(R::Reply, Room)> {
+        let (link, lease, message) = (self.link(address)?, Some(Uuid::new_v4()), wire::encode(task)?);
+        let sent = async {
+            let coming = ask(link.channel(), R::METHOD, lease, message).await?;
+            match make_room(coming.bytes()) {
+                Ok(room) => Ok(Ok((coming.read().await?, room))),
+                Err(refusal) => Ok(Err(refusal)),
+            }
+        };
+        let (reply, room) = link.await_reply(lease, sent).await??;
+        Ok((wire::decode::<Result<_>>(&reply)??, room))
     }
 
     /// How the stages of one attempt at a distributed plan reach each other.

@@ -117,7 +117,9 @@ impl Server {
                 Some(id) => router.answer_task(asker, id, method, request.into_inner()).await,
                 None => router.answer_call(asker, method, request.into_inner()).await,
             };
-            Ok(tonic::Response::new(reply))
+            let (bytes, mut response) = (reply.len(), tonic::Response::new(reply));
+            response.metadata_mut().insert(wire::BYTES_HEADER, bytes.into());
+            Ok(response)
         });
         let mut grpc = tonic::server::Grpc::new(Frames).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
         Ok(grpc.unary(handler, request).await)

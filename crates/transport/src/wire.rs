@@ -33,6 +33,9 @@ pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark
 /// Marks a request as a task, and names its lease.
 pub(crate) const LEASE_HEADER: &str = "ballpark-lease";
 
+/// The size of a reply, which its asker learns before it reads any of it.
+pub(crate) const BYTES_HEADER: &str = "ballpark-bytes";
+
 pub(crate) const CALL_PATH: &str = "/ballpark.Node/";
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
 

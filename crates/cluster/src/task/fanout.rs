@@ -216,14 +216,15 @@ pub(super) async fn send(
     let (mut task, mut bytes_moved) = (Task { stage, layout: layout.abridged(), delegate }, 0);
     for _ in 0..task.stage.recipe.lookups.len() + 2 {
         let asked = Instant::now();
-        let reply = dispatcher.peers.run(&worker, &task).await?;
+        let make_room = |bytes| dispatcher.memory.receive(task.stage.run, bytes);
+        let (reply, arrival) = dispatcher.peers.run_with_room(&worker, &task, make_room).await?;
         bytes_moved += size(&task) + size(&reply);
         match reply {
             Reply::Done(mut done) => {
                 dispatcher.crew.set_threads(&worker, done.threads);
                 done.ailing.iter().for_each(|worker| dispatcher.crew.hear_ill_of(worker));
                 done.effort.bytes_moved += bytes_moved;
-                return Ok(done);
+                return Ok(Done { _arrival: Some(arrival), ..done });
             }
             Reply::LacksLayout => task.layout = layout.clone(),
             Reply::LacksRows { lookup } => {

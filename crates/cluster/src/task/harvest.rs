@@ -1,6 +1,6 @@
 //! Where accepted replies are merged, within a memory budget, and off the threads that serve the network.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -10,6 +10,7 @@ use ballpark_plan::Recipe;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use uuid::Uuid;
 
 use super::shuffle::Findings;
 use super::{Dispatcher, Done, Effort, Job, Output, Stage, size};
@@ -22,11 +23,13 @@ const MAX_GATHERED_BYTES: usize = 512 << 20;
 pub struct Memory {
     limit: usize,
     used: AtomicUsize,
+    /// The bytes of each run's replies that have begun to come, and are not yet merged.
+    arriving: Mutex<HashMap<Uuid, usize>>,
 }
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
-        Self { limit, used: AtomicUsize::new(0) }
+        Self { limit, used: AtomicUsize::new(0), arriving: Mutex::default() }
     }
 
     /// An eighth of it, since finishing and sending an answer take a few times what its totals do.
@@ -36,6 +39,38 @@ impl Memory {
 
     pub fn limit(&self) -> usize {
         self.limit
+    }
+
+    /// Makes room for a reply before it is read. Replies may take as much again as totals do, or twice that if they are
+    /// one query's. None waits for room, since its first megabytes would wait here with it: a large query fails instead.
+    pub(super) fn receive(self: &Arc<Self>, run: Uuid, bytes: usize) -> Result<Arrival> {
+        let mut arriving = self.arriving.lock();
+        let (all, own) = (arriving.values().sum::<usize>() + bytes, arriving.get(&run).unwrap_or(&0) + bytes);
+        let has_company = all - own > self.limit / 2;
+        if all > if has_company { self.limit } else { 2 * self.limit } && own > self.limit / 128 {
+            return Err(crowded_out());
+        }
+        arriving.insert(run, own);
+        Ok(Arrival { memory: self.clone(), run, bytes })
+    }
+}
+
+fn crowded_out() -> Error {
+    Error::user("overloaded", "other queries hold the memory that this one needs; try it later")
+}
+
+/// Room for one reply.
+pub(super) struct Arrival {
+    memory: Arc<Memory>,
+    run: Uuid,
+    bytes: usize,
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        let mut arriving = self.memory.arriving.lock();
+        let left = arriving.remove(&self.run).unwrap_or(0) - self.bytes;
+        arriving.extend((left > 0).then_some((self.run, left)));
     }
 }
 
@@ -47,7 +82,7 @@ struct Reservation {
 impl Reservation {
     /// No query may have more than half. When memory runs out, it is a large query that fails.
     fn resize(&mut self, bytes: usize) -> Result<()> {
-        let Memory { limit, used } = &*self.memory;
+        let Memory { limit, used, .. } = &*self.memory;
         let others = used.fetch_add(bytes, Relaxed) - self.bytes;
         used.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
         if bytes > limit / 2 {
@@ -55,7 +90,7 @@ impl Reservation {
             let advice = "group by fewer or coarser columns, or filter more rows out";
             Err(Error::user("too_large", format!("the query's groups need over {most} MiB; {advice}")))
         } else if others + bytes > *limit && bytes > limit / 1024 {
-            Err(Error::user("overloaded", "other queries hold the memory that this one needs; try it later"))
+            Err(crowded_out())
         } else {
             Ok(())
         }

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
+use self::harvest::Arrival;
 pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
 use self::partitioned::Range;
@@ -127,12 +128,15 @@ struct Done {
     effort: Effort,
     /// How many tasks the worker can run at once.
     threads: usize,
+    /// Its place in the memory of the node that has received it.
+    #[serde(skip)]
+    _arrival: Option<Arrival>,
 }
 
 impl Done {
     /// By a worker that delegated nothing.
     fn alone(output: Output, effort: Effort, threads: usize) -> Self {
-        Self { output, missing: Vec::new(), ailing: Vec::new(), effort, threads }
+        Self { output, missing: Vec::new(), ailing: Vec::new(), effort, threads, _arrival: None }
     }
 }
 

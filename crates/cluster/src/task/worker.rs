@@ -297,5 +297,5 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
             Workplace::new(node, shelf, (program, Arc::default()), (stage.run, stage.priority), lease);
         effort += place.relay(errand, &mut findings.receipts).await?;
     }
-    Ok(Done { output, missing, ailing, effort, threads: node.tasks.pool.threads() })
+    Ok(Done { missing, ailing, ..Done::alone(output, effort, node.tasks.pool.threads()) })
 }
