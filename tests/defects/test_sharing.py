@@ -896,6 +896,23 @@ def test_S39_strangers_with_hundreds_of_short_headers_cannot_take_a_coordinators
 
 
 @pytest.mark.apart
+@pytest.mark.parametrize("clients, streams", [(4000, 6), (128, 190)])
+def test_strangers_with_trailers_cannot_take_a_coordinators_memory(up, clients, streams):
+    def frame(kind, flags, stream, body):
+        return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
+
+    headers, trailers = b"\x82\x86\x84\x01\x01x", bytes(0x80 | at for at in range(15, 61) if at not in (28, 57)) * 7
+    requests = b"".join(frame(1, 4, stream, headers) + frame(1, 5, stream, trailers) for stream in range(1, 2 * streams, 2))
+    cluster = up(SMALL)
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, clients):
+            with contextlib.suppress(OSError):
+                client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, struct.pack(">HI", 4, 0)) + requests)
+        time.sleep(3)
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
 def test_S37_a_revoked_token_does_not_keep_its_places_by_never_being_idle(up):
     cluster = up(ONE)
     token, bo = cluster.issue("ada").encode(), cluster.issue("bo")

@@ -25,6 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
@@ -36,7 +37,7 @@ use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
 use crate::uptake::InPieces;
-use crate::weight::{Streams, Weighed, weigh_headers};
+use crate::weight::{Frames, Streams, Weighed, weigh_headers};
 
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
@@ -174,6 +175,8 @@ async fn serve_http(
     routes: Router,
     visitor: &Arc<Visitor>,
 ) -> std::io::Result<()> {
+    let (mut frames, reader) = (Frames::default(), visitor.clone());
+    let socket = InspectReader::new(socket, move |bytes| frames.weigh(bytes, &reader));
     let streams = Streams::of(visitor);
     let mut builder = auto::Builder::new(streams.clone());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);

@@ -32,6 +32,73 @@ pub fn weigh_headers<B>(request: Request<B>, visitor: &Visitor) -> Request<B> {
     request
 }
 
+/// Follows a stranger's HTTP/2 frames, for what is kept of them that no request shows.
+#[derive(Default)]
+pub struct Frames {
+    /// As much as has come of the preface, or of a frame's head.
+    head: Vec<u8>,
+    has_preface: bool,
+    /// Of the present frame, the bytes that are yet to come.
+    body: usize,
+    last_stream: u32,
+    trailer_bytes: usize,
+    is_in_trailers: bool,
+}
+
+impl Frames {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+    const HEAD_BYTES: usize = 9;
+    /// A frame of data takes about this many while it waits, however short it is.
+    const DATA_BYTES: usize = 256;
+    /// No route reads trailers, so they stay for as long as their stream. That is too much even for a heavy stranger.
+    const MOST_TRAILER_BYTES: usize = 64;
+
+    pub fn weigh(&mut self, mut bytes: &[u8], visitor: &Visitor) {
+        while !bytes.is_empty() && !visitor.is_guest() {
+            let passed = self.body.min(bytes.len());
+            let wanted = if self.has_preface { Self::HEAD_BYTES } else { Self::PREFACE.len() };
+            let taken = (wanted - self.head.len()).min(bytes.len() - passed);
+            self.head.extend(&bytes[passed..][..taken]);
+            (self.body, bytes) = (self.body - passed, &bytes[passed + taken..]);
+            if self.head.len() < wanted {
+                return;
+            }
+            match self.head[..] {
+                [a, b, c, kind, flags, d, e, f, g] => {
+                    self.body = u32::from_be_bytes([0, a, b, c]) as usize;
+                    self.weigh_frame(kind, flags, u32::from_be_bytes([d & 0x7f, e, f, g]), visitor);
+                }
+                _ if self.head == Self::PREFACE => self.has_preface = true,
+                // It is HTTP/1.
+                _ => self.body = usize::MAX,
+            }
+            self.head.clear();
+        }
+    }
+
+    fn weigh_frame(&mut self, kind: u8, flags: u8, stream: u32, visitor: &Visitor) {
+        const DATA: u8 = 0;
+        const HEADERS: u8 = 1;
+        const CONTINUATION: u8 = 9;
+        const END_HEADERS: u8 = 4;
+        match kind {
+            DATA => return visitor.weigh(Self::DATA_BYTES),
+            HEADERS => {
+                self.is_in_trailers = stream <= self.last_stream;
+                self.last_stream = self.last_stream.max(stream);
+            }
+            CONTINUATION => {}
+            _ => return,
+        }
+        self.trailer_bytes += if self.is_in_trailers { self.body } else { 0 };
+        if self.trailer_bytes > Self::MOST_TRAILER_BYTES {
+            visitor.evicted.cancel();
+        } else if flags & END_HEADERS == 0 {
+            visitor.weigh(self.body * HEADER_BYTES);
+        }
+    }
+}
+
 /// Runs each HTTP/2 stream of a connection as a task.
 #[derive(Clone)]
 pub struct Streams {

@@ -1,0 +1,15 @@
+# Strangers took memory with trailers
+
+**How it showed.** 4,000 HTTP/2 connections with no token, of 4 KB each, took a coordinator of 512 MiB to 1,280.
+
+**Found by.** A tester who tried to break [the weighing of short headers](bug-s39-short-headers.md).
+
+**Cause.** Only a request's own headers were weighed. Its trailers are decoded too, and kept for as long as the reply waits.
+
+**Fix.** A stranger's frames are followed as they are read (`weight.rs`). One that sends over 64 bytes of trailers loses its connection. Unfinished headers and frames of data are weighed as well.
+
+**Test.** `test_strangers_with_trailers_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** None. No route reads trailers.
+
+**Who tried to break it.** Nobody yet.
