@@ -120,7 +120,7 @@ export class Grid {
 function texts(cell, column) {
   if (isEstimate(cell)) return estimate(cell);
   if (cell === null) return ['NULL', ''];
-  const isDouble = typeof cell === 'number' && !column.type.includes('INT');
+  const isDouble = typeof cell === 'number' && !/INT|DECIMAL/.test(column.type);
   return [isDouble ? plain(cell) : visible(String(cell)), ''];
 }
 

@@ -139,11 +139,13 @@ class Client:
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
         if is_pandas:
             _require_one_kind_of_time(data, rows.schema)
+        if load_id == "":
+            raise ValueError("a load_id cannot be empty; leave it out for a random one")
         options = {
             "shard_key": shard_key,
             "time_column": time_column,
-            "load_id": load_id or str(uuid.uuid4()),
-            "id_is_random": None if load_id else "true",
+            "load_id": str(uuid.uuid4()) if load_id is None else str(load_id),
+            "id_is_random": "true" if load_id is None else None,
         }
         routes = f"/v1/tables/{quote(table, safe='')}"
         failures = 0
@@ -151,7 +153,7 @@ class Client:
             try:
                 url = self._coordinators.choose()
                 # Other tables may have had a given id. These find the load again if its own is renamed.
-                if load_id and "since" not in options:
+                if load_id is not None and "since" not in options:
                     with self._coordinators.request(
                         url, f"{routes}/sources", None, LOAD_SILENCE, slow=True
                     ) as reply:

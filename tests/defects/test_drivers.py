@@ -7,7 +7,9 @@ import re
 import shutil
 import threading
 
+import ballpark
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import Refused
 from playwright.sync_api import sync_playwright
@@ -276,3 +278,70 @@ def test_texts_may_be_filtered_and_computed_with_around_a_subquerys_bounds(up):
             *(f"SELECT s, m_low {groups} WHERE {test}" for test in tests),
         ]:
             assert sorted(db.execute(sql).fetchall()) == sorted(cluster.duckdb.execute(sql.replace("m_low", "m")).fetchall()), sql
+
+
+def test_a_statement_after_a_missing_semicolon_is_not_dropped(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    commands = [
+        *["BEGIN", "BEGIN WORK ISOLATION LEVEL REPEATABLE READ, READ WRITE", "START TRANSACTION NOT DEFERRABLE", "SAVEPOINT s"],
+        *["ROLLBACK TRANSACTION TO SAVEPOINT s", "RELEASE s", "COMMIT AND CHAIN", "ABORT AND NO CHAIN", "END WORK", "COMMIT"],
+        *["SET application_name = 'job'", "SET SESSION search_path TO '$user', public", "SET LOCAL x.y = -1", "SET ballpark.until = 1%"],
+        *["SET TIME ZONE 'UTC'", "SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE", "SET ROLE NONE", "SET NAMES 'UTF8'"],
+        *["SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED", "SET TRANSACTION READ WRITE"],
+        *["RESET ALL", "RESET ballpark.until", "RESET TIME ZONE", "DEALLOCATE ALL", "DEALLOCATE PREPARE p"],
+    ]
+    with postgres(cluster, cluster.token) as db:
+        for command in commands:
+            for change in ["INSERT INTO t VALUES (1)", "UPDATE t SET n = 2", "DELETE FROM t"]:
+                with pytest.raises(psycopg.errors.SyntaxError):
+                    db.execute(f"{command}\n{change}")
+            db.execute(command)
+
+
+def test_a_table_that_is_named_like_a_catalog_is_not_taken_for_an_empty_one(up):
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        for table in ["pg_logs", "pg_index", "information_schema_old", "ballpark_tables"]:
+            cluster.sql(f"CREATE TABLE {table} AS SELECT 'ballpark' AS db")
+            assert db.execute(f"SELECT COUNT(*) FROM {table}").fetchall() == [(1,)]
+            with pytest.raises(psycopg.errors.FeatureNotSupported):
+                db.execute(f"SELECT COUNT(*), current_database() FROM {table}")
+        assert db.execute("SELECT COUNT(*) FROM pg_catalog.pg_index").fetchall() == [(0,)]
+
+
+def test_the_console_shows_every_digit_of_a_sum_of_integers(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t AS SELECT 1300000000000091 AS n")
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser:
+        page = browser.new_page()
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        page.get_by_label("SQL").fill("SELECT SUM(n) AS total FROM t")
+        page.keyboard.press("Control+Enter")
+        page.locator("#state", has_text="Exact").wait_for()
+        page.get_by_role("gridcell", name="1300000000000091").wait_for()
+
+
+def test_a_time_needs_no_seconds(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT TIMESTAMP '2026-01-01' + to_minutes(i) AS moment, strftime(moment, '%Y-%m-%d %H:%M') AS s FROM range(999) r(i)")
+    cluster.both("INSERT INTO t VALUES ('2026-01-01 07:00', '2026-01-01T07:01')")
+    for test in [
+        "moment > '2026-01-01 07:00'",
+        "moment BETWEEN '2026-01-01T07:00' AND TIMESTAMP '2026-01-01 08:30'",
+        "moment IN ('2026-01-01 07:00', '2026-01-01 07:05:00')",
+        "moment = s::TIMESTAMP",
+        "moment = TRY_CAST(s AS TIMESTAMP)",
+        "moment::DATE = '2026-01-01 07:00'::DATE",
+    ]:
+        cluster.check(f"SELECT COUNT(*) FROM t WHERE {test}")
+
+
+def test_a_load_id_of_zero_is_an_id_like_any_other(up):
+    cluster = up(ONE)
+    client = ballpark.Client(cluster.urls[0], cluster.token)
+    for number in [0, 1, 0, 1]:
+        client.load("t", pa.table({"n": [number]}), load_id=number)
+    with pytest.raises(ValueError):
+        client.load("t", pa.table({"n": [2]}), load_id="")
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[2]]

@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 use super::adapt::Adapter;
 use super::refusals::text_of;
-use super::spelling::{has_offset, has_zone};
+use super::spelling::{has_offset, has_zone, lacks_seconds};
 use super::{Kernel, Spelling, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
 use crate::sql::Reference;
@@ -48,6 +48,9 @@ impl Adapter {
             }
             DataType::Date32 | DataType::Timestamp(..) if text_of(value) == Some("epoch") => {
                 *value = lit("1970-01-01")
+            }
+            DataType::Date32 | DataType::Timestamp(..) if text_of(value).is_some_and(lacks_seconds) => {
+                respell(value, Spelling::ForTime)
             }
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),

@@ -73,6 +73,9 @@ impl Spelling {
             }
             Self::OfTime if text.contains('.') => text.trim_end_matches('0').replace('T', " ").into(),
             Self::OfTime => text.replace('T', " ").into(),
+            Self::ForTime | Self::ForInstant | Self::ForColumn if lacks_seconds(text) => {
+                format!("{text}:00").into()
+            }
             Self::ForTime => without_offset(text)?.into(),
             Self::ForInstant => text.into(),
             Self::ForColumn if has_zone(text) => {
@@ -112,6 +115,12 @@ fn float(digits: &str) -> String {
 /// Whether it has a time of day, in any zone but UTC.
 pub fn has_zone(text: &str) -> bool {
     date_before_offset(text).is_none() && has_offset(text)
+}
+
+/// As in `2026-04-01 07:30`, which Arrow does not read.
+pub fn lacks_seconds(text: &str) -> bool {
+    let shape = || text.replace(|it: char| it.is_ascii_digit(), "9").replace('T', " ");
+    text.len() == 16 && shape() == "9999-99-99 99:99"
 }
 
 /// JDBC writes a date as `2026-04-01 +02`.

@@ -106,6 +106,8 @@ enum Command {
     Deallocate(String),
     Discard,
     Copy,
+    /// One of these with words that are no part of it, such as the next statement's.
+    Malformed,
     Catalog,
     Planned,
 }
@@ -119,36 +121,75 @@ impl Command {
         });
         let tokens: Vec<_> = tokens.collect();
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-            ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
+            ["begin", modes @ ..] | ["start", "transaction", modes @ ..] if are_modes(modes) => Self::Begin,
             ["savepoint", name] => Self::Savepoint(name.to_string()),
-            ["release", .., name] => Self::Release(name.to_string()),
-            ["rollback", "to", .., name] | ["rollback", _, "to", .., name] => {
-                Self::RollBackTo(name.to_string())
-            }
-            [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] if !rest.contains(&"to") => {
-                Self::End {
-                    commits: ["commit", "end"].contains(verb),
-                    chains: rest.ends_with(&["and", "chain"]),
+            ["release", name] | ["release", "savepoint", name] => Self::Release(name.to_string()),
+            [verb @ ("commit" | "end" | "rollback" | "abort"), "work" | "transaction", rest @ ..]
+            | [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] => {
+                let commits = ["commit", "end"].contains(verb);
+                match rest {
+                    [] | ["and", "no", "chain"] => Self::End { commits, chains: false },
+                    ["and", "chain"] => Self::End { commits, chains: true },
+                    ["to", name] | ["to", "savepoint", name] if *verb == "rollback" => {
+                        Self::RollBackTo(name.to_string())
+                    }
+                    _ => Self::Malformed,
                 }
             }
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
+                let setting = rest.strip_prefix(&["local"]).unwrap_or(rest);
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
-                    Some(at) => Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat())),
-                    None => Self::Set(rest.join(" "), None),
+                    _ if is_phrase(setting) => Self::Set(rest.join(" "), None),
+                    Some(at) if setting.splitn(2, |word| *word == rest[at]).all(is_list) => {
+                        Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat()))
+                    }
+                    _ => Self::Malformed,
                 }
             }
-            ["reset", name @ ..] => Self::Set(name.concat(), None),
+            ["reset", name @ ..] if is_list(name) || matches!(name, ["time", "zone"] | ["session", _]) => {
+                Self::Set(name.concat(), None)
+            }
             ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
             ["show", "ballpark", ".", name] => Self::Show(format!("ballpark.{name}")),
             ["show", name] if !["tables", "views", "grants", "projections"].contains(name) => {
                 Self::Show(name.to_string())
             }
-            ["deallocate", .., name] => Self::Deallocate(name.to_string()),
+            ["deallocate", name] | ["deallocate", "prepare", name] => Self::Deallocate(name.to_string()),
+            ["begin" | "release" | "reset" | "deallocate", ..] | ["start", "transaction", ..] => {
+                Self::Malformed
+            }
             ["discard", "all"] => Self::Discard,
             ["copy", ..] => Self::Copy,
             _ if pg_catalog::is_asked_by(sql) => Self::Catalog,
             _ => Self::Planned,
         }
+    }
+}
+
+/// Of a transaction. None has any effect.
+fn are_modes(words: &[&str]) -> bool {
+    const WORDS: &str = "work transaction isolation level serializable repeatable read committed uncommitted \
+                         write only not deferrable ,";
+    words.iter().all(|word| WORDS.split(' ').any(|known| known == *word))
+}
+
+/// Whether there is punctuation between any two words, as in a setting's name or its value.
+fn is_list(words: &[&str]) -> bool {
+    words.split(|word| [",", ".", "%", "+", "-", "(", ")"].contains(word)).all(|run| run.len() <= 1)
+}
+
+/// The forms of SET that have no `=` or `TO` before their value.
+fn is_phrase(words: &[&str]) -> bool {
+    match words {
+        ["transaction", "snapshot", _] | ["constraints", _, "deferred" | "immediate"] => true,
+        ["transaction", modes @ ..] | ["characteristics", "as", modes @ ..] => are_modes(modes),
+        ["time", "zone", "interval", _, units @ ..] => {
+            matches!(units, [] | ["hour"] | ["hour", "to", "minute"])
+        }
+        ["time", "zone", value @ ..] | ["role" | "schema" | "names" | "authorization", value @ ..] => {
+            is_list(value)
+        }
+        _ => false,
     }
 }
 
@@ -270,6 +311,11 @@ impl Session {
             Command::Discard => {
                 self.settings.clear();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
+            }
+            Command::Malformed => {
+                let message =
+                    format!("this {} cannot be read; is a semicolon missing after it?", text::verb(sql));
+                return Err(Error::user("bad_sql", message));
             }
             Command::Copy => {
                 let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);

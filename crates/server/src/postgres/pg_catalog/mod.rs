@@ -111,6 +111,7 @@ async fn ask(sql: String, relations: Arc<[Relation]>, caller: Caller) -> Result<
         return Err(too_large());
     }
     plain::require_no_computing(&query)?;
+    plain::require_no_table(&query, &relations)?;
     let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
     let plain = plain::printed(query);
     ballpark_plan::check_limits(&plain)?;

@@ -72,6 +72,21 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
     Ok(())
 }
 
+/// A table whose name is like a catalog's would be taken for one. As in PostgreSQL, a catalog that is there comes first.
+pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
+    let found = ast::visit_relations(query, |name| {
+        let plain = plain_name(name);
+        let is_like_a_catalog = ["information_schema_", "ballpark_"].iter().any(|it| plain.starts_with(it))
+            || plain.starts_with("pg_") && !has_view(&plain);
+        let is_table = name.0.len() == 1 && tables.iter().any(|table| table.name.to_lowercase() == plain);
+        if is_like_a_catalog && is_table { ControlFlow::Break(plain) } else { ControlFlow::Continue(()) }
+    });
+    found.break_value().map_or(Ok(()), |table| {
+        let why = "cannot be read beside PostgreSQL's catalog or one of its functions";
+        Err(Error::user("unsupported", format!("{table} {why}; select that in a query of its own")))
+    })
+}
+
 /// The query as text that means the same. Left to itself, sqlparser prints `- -1` as a comment.
 pub fn printed(mut query: Query) -> String {
     ballpark_plan::make_printable(&mut query);

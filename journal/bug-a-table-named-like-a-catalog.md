@@ -1,0 +1,15 @@
+# A table named like a catalog was taken for an empty one
+
+**How it showed.** Over PostgreSQL, `SELECT COUNT(*) FROM pg_logs WHERE db = current_database()` gave 0 for a user's table that had such a row.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A query that calls one of PostgreSQL's own functions is answered from `pg_catalog`, where any unknown name that begins with `pg_` is an empty catalog.
+
+**Fix.** It is refused if the name is a table's, as it is for any other table.
+
+**Test.** `test_a_table_that_is_named_like_a_catalog_*` in `tests/defects/test_drivers.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
