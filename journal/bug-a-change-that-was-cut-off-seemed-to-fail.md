@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator that finds itself cut off drops a change at any point, and only the words of its error said so.
 
-**Fix.** Once the commit has begun, the code is `outcome_unknown`. `catalog_full` leaves the same doubt, and has the same codes in those two protocols. Before that it is `cut_off`, which now means that nothing was changed.
+**Fix.** Once the commit has begun, the code is `outcome_unknown`. `catalog_full` leaves the same doubt, and has the same codes in those two protocols. Before that it is `cut_off`, which for a statement now means that nothing was changed.
 
 The first fix gave every such change `outcome_unknown`, and not as transient. The checker of promises found on seed 1 that a valid DELETE was so refused for good, though it had never read a row.
 
@@ -22,3 +22,4 @@ dropped links, on both catalogs. None of the 690 that were told that nothing was
 twice. An undo still ends with `cut_off` though it takes effect, and only its words say that it may have. The changed test is as strict as both earlier ones: it asks
 each case for its one code and its advice, counts the rows after `cut_off`, and fails on the first fix. It no longer asks that the doubt be not transient, and it
 tries no client; a resume of such a change was refused.
+The manual now says so of an undo and of a load. Both name a load's id, so a repeat changes nothing twice.

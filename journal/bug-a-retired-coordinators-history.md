@@ -15,11 +15,10 @@ workers and the catalog, which may be stopping too. One that is stopping takes n
 A backup has only the rows that are in the table.
 
 **With no other running.** The rows stayed in its folder then, and were lost if it was retired. Now it loads whatever nobody takes, within the same 5 s and under the same
-names. So such a stop adds a version to the catalog. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
+names. So such a stop adds a version to the catalog, and may make that table. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
 
-**What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. They also stay if it is the only coordinator and `query_history` is yet
-to be made, which the first reader or the first ten minutes do. Loading then was not tried: it would add a table to every short-lived cluster at its first stop.
-That case of `test_an_only_coordinator_*` is expected to fail.
+**What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. Nothing else has them then, and nothing can take them.
+`test_a_coordinator_that_stops_after_its_workers_*` is expected to fail.
 
 **Who tried to break it.** A tester who did not write it stopped one, two or all of three coordinators under load, also while the others were paused, and then
 retired one. Each of 2,414 answered queries was in the history once.

@@ -22,3 +22,4 @@ the commit, for `INSERT` too. `test_a_load_that_began_before_*` in `tests/defect
 **Who tried to break it.** A third engineer, who did not write it, named the table in the view in 18 ways, of which nine are accepted, and as a loader tried inserts and loads under other spellings, a rename, a view in its place, the loader's own view as the filter, and a closed view between. No view showed more.
 Another, who did not write the check at the commit, made the view during a load, a staged load and an `INSERT`, and revoked during a load. Each was refused. But a
 publication of staged rows, whose body was sent slowly while the view was made, went in and widened it.
+That is mended: a publication is checked again too, once its rows have been verified. `test_a_publication_that_began_before_*` in `tests/defects/test_remnants.py` shows it.

@@ -366,6 +366,29 @@ def test_L05_a_categorical_column_whose_long_texts_lie_together_is_loaded(up):
     assert peak_mib(cluster, "coordinator-0") < 1024
 
 
+@pytest.mark.parametrize("status", [202, 206, 302])
+def test_only_a_whole_reply_is_loaded_from_a_url(up, status):
+    class Server(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(b"n\n1\n")
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Server) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = up(SMALL).run("load", "t", f"http://127.0.0.1:{server.server_port}/a.csv", check=False)
+        server.shutdown()
+    assert f"answered {status}" in done.stderr
+
+
+def test_a_header_with_as_many_commas_as_tabs_is_not_parted_at_its_commas(up, tmp_path):
+    cluster = up(SMALL)
+    either = write(tmp_path / "a.tsv", "item\tprice, net\nbolt\t1,5\n")
+    assert "--delimiter" in cluster.run("load", "t", either, check=False).stderr
+    cluster.run("load", "t", write(tmp_path / "b.tsv", "item\tprice, net\nbolt\t15\n"))
+    assert cluster.sql("SELECT * FROM t") == [["bolt", 15]]
+
+
 def test_L06_a_flight_parameter_with_a_zone_keeps_its_instant(up):
     """12:00 in Oslo, bound through Flight SQL, is the same instant as through PostgreSQL."""
     cluster = up(SMALL)

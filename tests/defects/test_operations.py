@@ -378,3 +378,44 @@ def test_a_load_id_leads_no_loader_to_a_table_that_is_closed_to_them(up):
             assert "payroll" not in str(refusal), claim
         cluster.sql(f"DROP TABLE IF EXISTS t{at}")
     assert [it["name"] for it in status(cluster)["tables"] if "payroll" in it["name"]] == ["payroll"]
+
+
+@pytest.mark.parametrize("before", ["", "WITH pay AS (SELECT * FROM pay)"])
+def test_a_loader_cannot_widen_a_view_while_its_closed_table_is_away(up, before):
+    cluster = up("--workers 1")
+    for sql in [
+        "REVOKE SELECT ON ALL TABLES FROM PUBLIC",
+        "GRANT SELECT ON shared, v, harmless TO PUBLIC",
+        "CREATE TABLE shared AS SELECT 'a' AS dept",
+        "CREATE VIEW harmless AS WITH a AS (SELECT * FROM shared), b AS (SELECT * FROM a) SELECT * FROM b",
+        "CREATE TABLE pay AS SELECT 'b' AS dept",
+        f"CREATE VIEW v AS {before} SELECT * FROM pay WHERE dept IN (SELECT dept FROM shared)",
+        "DROP TABLE pay",
+    ]:
+        cluster.sql(sql)
+    with pytest.raises(Refused, match="view v reads it together"):
+        cluster.sql("INSERT INTO shared VALUES ('b')", token=cluster.tokens["loader"])
+    cluster.sql("DROP VIEW v")
+    cluster.sql("INSERT INTO shared VALUES ('b')", token=cluster.tokens["loader"])
+
+
+def test_a_worker_keeps_a_mirror_of_another_format(up):
+    cluster = up("--workers 1")
+    cluster.load("t", ids(0, 10))
+    cluster.manage("stop", "worker-0")
+    mirror, aside = (Path(cluster.nodes["worker-0"]["data_dir"], name) for name in ["catalog", "catalog.other-format"])
+    files = [mirror / "lineage", *mirror.glob("entries/*")]
+    records = {file.relative_to(mirror): (99).to_bytes(4, "little") + file.read_bytes()[4:] for file in files}
+    for name, record in records.items():
+        (mirror / name).write_bytes(record)
+    cluster.start("worker-0")
+    cluster.load("t", ids(10, 20))
+    assert {name: (aside / name).read_bytes() for name in records} == records
+
+
+def test_a_table_whose_key_has_a_very_long_name_is_restored(up):
+    cluster, restored, key = up("--workers 1"), up("--workers 1"), "k" * 70_000
+    cluster.sql(f"CREATE TABLE t WITH (shard_key = {key}) AS SELECT 1 AS {key}")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    assert "no shard key" in restored.run("restore", folder).stderr
+    assert restored.sql("SELECT * FROM t") == [[1]]

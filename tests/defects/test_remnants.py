@@ -236,7 +236,7 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     expect(rows == [[1]], rows)
 
 
-@pytest.mark.parametrize("has_table", [True, pytest.param(False, marks=pytest.mark.xfail(raises=StillOpen))])
+@pytest.mark.parametrize("has_table", [True, False])
 def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     """One that replaces it has none of its files."""
     cluster = up("--workers 2")
@@ -376,3 +376,46 @@ def test_a_load_that_began_before_a_view_was_made_does_not_widen_it(up):
         assert "may not change shared" in refusal.body
     reply = cluster.sql("SELECT MAX(pay) FROM v", token=loader)
     expect(reply == [[1096]], reply)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_table_that_is_made_again_with_other_columns_does_not_widen_a_view(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM payroll p WHERE EXISTS (SELECT 1 FROM shared WHERE dept = p.dept)")
+    cluster.sql("DROP TABLE shared")
+    ask(cluster, "CREATE TABLE shared AS SELECT 'sales' AS team")
+    reply = ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"])
+    expect("7654321" not in str(reply), reply)
+
+
+def test_a_publication_that_began_before_a_view_was_made_does_not_widen_it(up):
+    cluster, key = with_payroll(up), "0123456789ab"
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.http("POST", f"/v1/tables/shared/load?staging={key}", stream_of(pa.record_batch({"dept": ["board"]})), loader)
+    staged = json.load(cluster.http("GET", f"/v1/tables/shared%20(loading%20{key})/sources"))["provenance"]
+    body = json.dumps({"staging": key, "digest": staged["digest"], "load_id": key, "new_files_only": False}).encode()
+
+    def slowly():
+        yield body[:-20]
+        time.sleep(1)
+        cluster.sql("CREATE VIEW v AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM shared)")
+        yield body[-20:]
+
+    with pytest.raises(Refused, match="view v reads it together"):
+        cluster.http("POST", "/v1/tables/shared/publish", slowly(), loader)
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
+    cluster = up("--workers 1")
+    asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
+    cluster.sql("SELECT 4242")
+    cluster.manage("stop", "worker-0"), cluster.manage("stop", "coordinator-0")
+    shutil.rmtree(Path(cluster.nodes["coordinator-0"]["data_dir"]) / "history")
+    cluster.manage("up")
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, asked), list))
+    rows = cluster.sql(asked)
+    expect(rows == [[1]], rows)

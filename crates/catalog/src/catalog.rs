@@ -159,11 +159,21 @@ impl Catalog {
                 sleep(LOOK_FOR_LEADER_EVERY).await;
             }
         };
+        // A cut that heals at the last moment leaves no time to make up for the lapse.
+        let until_too_late = async {
+            sleep(HURRY.1).await;
+            let (is_in_sight, ()) =
+                tokio::join!(self.log.is_in_sight(HURRY.1), sleep(LAPSE.saturating_sub(HURRY.1)));
+            if is_in_sight {
+                std::future::pending::<()>().await;
+            }
+        };
         let message = "the catalog has no quorum that this coordinator can reach; try again";
         tokio::select! {
             biased;
             latest = self.latest() => latest,
             () = until_lost => Err(Error::transient("catalog_unavailable", message)),
+            () = until_too_late, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
             () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
             () = until_leaderless, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
         }

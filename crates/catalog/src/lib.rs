@@ -49,8 +49,8 @@ pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };
 pub use revision::{
-    Correction, Provenance, Publication, Revision, Swap, is_staged_by_a_load, is_staging, require_table_name,
-    staged_for, staging_name,
+    Correction, MOST_NAME_BYTES, Provenance, Publication, Revision, Swap, is_staged_by_a_load, is_staging,
+    require_table_name, staged_for, staging_name,
 };
 pub use segments::Segments;
 pub use selection::{LongestText, Repeats, Selected, Selection, Summary};

@@ -174,13 +174,20 @@ impl Mirror {
     }
 
     /// A damaged mirror is begun again. It must be taken neither for a fork nor for a copy.
+    /// One of another format may be sound, and the last copy that its own release has, so it is kept aside.
     async fn opened(&self, open: Option<Open>) -> Result<Open> {
         if let Some(open) = open {
             return Ok(open);
         }
         match self.read_whole().await {
-            Err(error) if ["corrupt_catalog", "format_mismatch"].contains(&error.code.as_str()) => {
+            Err(error) if error.code == "corrupt_catalog" => {
                 self.remove()?;
+                self.read_whole().await
+            }
+            Err(error) if error.code == "format_mismatch" => {
+                let aside = self.dir.with_extension("other-format");
+                _ = fs::remove_dir_all(&aside);
+                fs::rename(&self.dir, aside)?;
                 self.read_whole().await
             }
             read => read,

@@ -41,9 +41,11 @@ pub fn is_staged_by_a_load(table: &str) -> bool {
     key.is_some_and(|key| key.len() == 12 && key.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f')))
 }
 
+pub const MOST_NAME_BYTES: usize = 4096;
+
 /// Any loader may drop what is named like a staging table, and a URL cannot hold `.`, `..` or a very long name.
 pub fn require_table_name(name: &str) -> Result<()> {
-    if is_staging(name) || ["", ".", ".."].contains(&name) || name.len() > 4096 {
+    if is_staging(name) || ["", ".", ".."].contains(&name) || name.len() > MOST_NAME_BYTES {
         let rule = "of at most 4,096 bytes that is not `.` or `..`, and does not end in `(loading ...)`";
         return Err(Error::user("bad_schema", format!("a table needs a name {rule}")));
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
+use ballpark_catalog::{MOST_NAME_BYTES, NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
 use ballpark_cluster::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
@@ -174,6 +174,13 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             let warning = format!("{} is restored with no time column: {error}", table.name);
             eprintln!("warning: {}", super::printable_lines(warning));
             table.time_column = None;
+        }
+        // Their names go into a URL, as the table's does.
+        for (role, column) in [("shard key", &mut table.shard_key), ("time column", &mut table.time_column)] {
+            if column.take_if(|at| table.schema.field(*at).name().len() > MOST_NAME_BYTES).is_some() {
+                let warning = format!("{} is restored with no {role}: its name is too long", table.name);
+                eprintln!("warning: {}", super::printable_lines(warning));
+            }
         }
     }
     // A cluster makes this table for itself, within minutes of starting.

@@ -302,6 +302,38 @@ async fn a_client_that_may_leave_does_not_wait_for_a_leader_that_hears_nothing()
     assert_eq!(reading.await.expect("it waits").unwrap_err().code, "catalog_unavailable");
 }
 
+/// Its members come back into sight just after they are first looked for. It counts the looks.
+struct Healing(Arc<AtomicUsize>);
+
+#[async_trait]
+impl Log for Healing {
+    async fn read(&self, _: u64) -> Result<Tail> {
+        std::future::pending().await
+    }
+
+    async fn append(&self, _: u64, _: &[u8]) -> Result<()> {
+        std::future::pending().await
+    }
+
+    async fn checkpoint(&self, _: u64, _: &[u8]) -> Result<()> {
+        std::future::pending().await
+    }
+
+    async fn is_in_sight(&self, _: Duration) -> bool {
+        self.0.fetch_add(1, Ordering::Relaxed) > 0
+    }
+}
+
+#[tokio::test]
+async fn a_client_is_refused_in_time_though_a_cut_heals_at_the_last_moment() {
+    let looks = Arc::<AtomicUsize>::default();
+    let catalog = Catalog::over(Box::new(Healing(looks.clone())));
+    catalog.standing().watch();
+    assert_eq!(catalog.latest_in_a_hurry(false).await.unwrap_err().code, "catalog_unavailable");
+    // A later look found them, and a wait for them would have made more.
+    assert_eq!(looks.load(Ordering::Relaxed), 2);
+}
+
 /// Loses, in turn, a request and a reply.
 struct Lossy(Embedded, AtomicUsize);
 

@@ -211,10 +211,6 @@ impl Coordinator {
     pub async fn hand_over_history(&self) {
         self.history_log.is_stopping.store(true, SeqCst);
         let others = self.others();
-        // The stop of a new cluster's only coordinator leaves the catalog as it was.
-        if others.is_empty() && !self.catalog.known().tables.contains_key(QUERY_HISTORY) {
-            return;
-        }
         let handing = async {
             let _loading = self.history_log.loading.lock().await;
             let history = self.history_log.clone();

@@ -75,6 +75,7 @@ impl Coordinator {
                 confirmed: Default::default(),
             };
             self.verify_staged(&publication.staging).await?;
+            self.require_writer(Some(writer), table)?;
             match &replacing {
                 Some(replacing) => self.replace(publication, replacing).await,
                 None => self.append_staged(&publication).await,

@@ -507,7 +507,7 @@ fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
 fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
     let names = names_of_unheard(hearing, snapshot);
     let message = format!(
-        "this coordinator cannot tell that the catalog is current until more workers answer; start {names}, \
+        "this coordinator cannot tell that the catalog is current until more workers answer; start {names} with this same release, \
          or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
     );
     Error::transient("catalog_unavailable", message)

@@ -26,6 +26,12 @@ impl Listing {
         };
         let client = reqwest::blocking::Client::builder().timeout(SILENCE).build().map_err(Error::bug)?;
         let reply = client.get(url).send().and_then(|reply| reply.error_for_status()).map_err(failed)?;
+        if reply.status() != reqwest::StatusCode::OK {
+            return Err(bad_file(format!(
+                "it could not be downloaded: the server answered {}",
+                reply.status()
+            )));
+        }
         self.add_copy(&without_secrets(url), reply)?;
         self.files.last_mut().filter(|_| !options.ignore_folders).map_or(Ok(()), name_constants)
     }

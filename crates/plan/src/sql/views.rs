@@ -14,7 +14,7 @@ use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
-use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::{self, Visit as _};
 use itertools::Itertools;
 
 use super::definitions::normalize;
@@ -134,6 +134,55 @@ fn find_names(sql: &str) -> Option<BTreeSet<String>> {
     Some(names)
 }
 
+/// Whether the name stands somewhere for what is neither a WITH table nor a function.
+fn reads_a_table(sql: &str, name: &str) -> bool {
+    let Ok(query) = parse::query_as_written(sql) else { return true };
+    query.visit(&mut TableSearch { name, hiding: 0 }).is_break()
+}
+
+struct TableSearch<'a> {
+    name: &'a str,
+    /// How deep this point is inside a query that has a WITH table of that name.
+    hiding: usize,
+}
+
+impl ast::Visitor for TableSearch<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        if self.hiding > 0 {
+            self.hiding += 1;
+        } else if let Some(with) = &query.with
+            && let Some(at) = with.cte_tables.iter().position(|it| normalize(&it.alias.name) == self.name)
+        {
+            // The WITH tables up to that one still see the table.
+            for cte in with.cte_tables[..=at].iter().filter(|_| !with.recursive) {
+                cte.query.visit(self)?;
+            }
+            self.hiding = 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.hiding = self.hiding.saturating_sub(1);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
+        let ast::TableFactor::Table { name, args: None, .. } = table else {
+            return ControlFlow::Continue(());
+        };
+        let is_it =
+            name.0.last().and_then(|part| part.as_ident()).is_some_and(|it| normalize(it) == self.name);
+        if is_it && (self.hiding == 0 || name.0.len() > 1) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
 /// Before a view of this name is made, replaced or dropped.
 pub fn require_changeable(name: &str, snapshot: &Snapshot) -> Result<()> {
     let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
@@ -185,9 +234,12 @@ fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
         names
     };
     let affected = with_those_above(others.iter().filter(|it| it.2.contains(name)).map(|it| it.0).collect());
+    // A table that is away, to be loaded again, will come back closed if that is the default.
+    let is_away = |name: &str| snapshot.require_unused(name).is_ok() && snapshot.require_write(name).is_err();
     let lending = others.iter().filter(|(it, view, names)| {
-        affected.contains(it)
-            && names.iter().any(|name| !snapshot.may_read(name) && view.lends(name, snapshot))
+        let is_closed =
+            |name: &str| !snapshot.may_read(name) || is_away(name) && reads_a_table(&view.sql, name);
+        affected.contains(it) && names.iter().any(|name| is_closed(name) && view.lends(name, snapshot))
     });
     with_those_above(lending.map(|it| it.0).collect())
 }

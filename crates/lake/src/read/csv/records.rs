@@ -225,7 +225,7 @@ fn row_name(row: u64) -> String {
     if row == 0 { "header".into() } else { format!("row {row}") }
 }
 
-/// The one that the header uses most. Values may have any of them, so without a header it is the one that all rows use alike.
+/// The one that the header uses most. Values may have any of them, so in a tie, or without a header, it is the one that all rows use alike.
 fn guess_delimiter(start: &[u8], has_header: bool) -> Result<u8> {
     const DELIMITERS: [u8; 4] = *b"|;\t,";
     let unquoted: Vec<u8> = start.split(|&byte| byte == b'"').step_by(2).collect::<Vec<_>>().join(&b'"');
@@ -237,14 +237,16 @@ fn guess_delimiter(start: &[u8], has_header: bool) -> Result<u8> {
     let first = lines.first().copied().unwrap_or_default();
     let is_used_alike =
         |&it: &u8| uses(first, it) > 0 && lines.iter().all(|line| uses(line, it) == uses(first, it));
-    match DELIMITERS.into_iter().filter(is_used_alike).collect::<Vec<_>>()[..] {
-        [only] if !has_header => Ok(only),
-        [one, other, ..] if !has_header => {
+    let most_used = DELIMITERS.into_iter().max_by_key(|&it| uses(first, it)).unwrap_or(b',');
+    let may_be = |&it: &u8| !has_header || uses(first, it) == uses(first, most_used);
+    match DELIMITERS.into_iter().filter(may_be).filter(is_used_alike).collect::<Vec<_>>()[..] {
+        [only] => Ok(only),
+        [one, other, ..] => {
             let (one, other) = (char::from(one), char::from(other));
             Err(bad_file(format!(
                 "its fields may be parted by {one:?} or by {other:?}; say which with --delimiter"
             )))
         }
-        _ => Ok(DELIMITERS.into_iter().max_by_key(|&it| uses(first, it)).unwrap_or(b',')),
+        _ => Ok(most_used),
     }
 }

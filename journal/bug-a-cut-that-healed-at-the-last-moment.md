@@ -1,0 +1,15 @@
+# A cut that healed at the last moment delayed a first line
+
+**How it showed.** A coordinator was cut off for 1.2 to 1.4 s. Some queries that came just after the cut had neither a line nor a refusal for 1.6 to 1.7 s, where 1.5 is allowed.
+
+**Found by.** The checker of promises, on seed 17321.
+
+**Cause.** The catalog's members were in sight again when the refusal fell due. So the query waited, for two reads and for the lapse to be made up for, over connections that were still backing off.
+
+**Fix.** A client that may go elsewhere is also refused at 1.2 s if the members were out of sight from 0.5 s to 1 s.
+
+**Test.** `a_client_is_refused_in_time_though_*` in `crates/catalog/src/tests/commits.rs`, which judges no time. The checker's script judged the times on real nodes.
+
+**Cost.** Those queries are refused, and go to another coordinator or come again. A read that takes over half a second asks each member once more.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,15 @@
+# A loader widened a view while its closed table was away
+
+**How it showed.** In a cluster that is closed by default, a loader could add rows to the table that a view filters by while the closed one was dropped to be loaded again. Then the view showed them more of it.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A name that nothing bears counted as open, though whatever comes to bear it is closed.
+
+**Fix.** Such a name counts as closed if the view reads it as a table, and not as a WITH table or a function.
+
+**Test.** `test_a_loader_cannot_widen_a_view_while_*` in `tests/defects/test_operations.py`.
+
+**Cost.** In such a cluster, a view whose table is gone for good keeps loaders from its other tables until it is dropped.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,15 @@
+# Part of a download was loaded
+
+**How it showed.** The body of a reply with status 202 or 206, or of a 302 that led nowhere, was loaded as the file.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Only 4xx and 5xx were taken for failures.
+
+**Fix.** Only 200 is taken for the file.
+
+**Test.** `test_only_a_whole_reply_*` in `tests/defects/test_lake.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
