@@ -8,8 +8,11 @@
 
 **Fix.** A client that may go elsewhere is also refused at 1.2 s if the members were out of sight from 0.5 s to 1 s.
 
-**Test.** `a_client_is_refused_in_time_though_*` in `crates/catalog/src/tests/commits.rs`, which judges no time. The checker's script judged the times on real nodes.
+**Test.** `a_client_is_refused_in_time_though_*` in `crates/catalog/src/tests/commits.rs`, which judges no time. The checker's script judged the times on real nodes: on a crowded host, 1 query of 280 took 1.52 s, and the rest less than 1.5.
 
 **Cost.** Those queries are refused, and go to another coordinator or come again. A read that takes over half a second asks each member once more.
+
+**What is left.** The waits before a first line have no deadline over them all. In `nested` on seed 7919, a query that came 1.5 s after a cut had healed met a witness that was paused a second later, and had no line for 1.5 s.
+Its neighbours had theirs 0.1 s after that. One deadline for all was not tried, since it would also refuse every query of a catalog that is only slow. No test has made this happen again.
 
 **Who tried to break it.** Nobody yet.
