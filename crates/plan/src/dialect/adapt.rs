@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -18,7 +18,8 @@ use itertools::Itertools;
 use super::casts::{
     as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union, with_nulls,
 };
-use super::refusals::{self, text_of};
+use super::refusals::{self, text_of, worked_out};
+use super::spans::keep_parts_of_sums;
 use super::text::with_short_lists;
 use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infinity, quicken};
 use crate::EXACT_SUM;
@@ -31,9 +32,11 @@ const OF_DOUBLES: [&str; 24] = [
 
 /// Each item of a list that is written as comparisons adds a level to the expression.
 pub const MOST_SPELLED_OUT: usize = 64;
+/// Of a value that NULLIF writes out twice. It may hold another.
+const MOST_PARTS_COPIED: usize = 1000;
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
-    adapt_steps(plan).data().and_then(infinity::guard).and_then(with_short_lists)
+    adapt_steps(keep_parts_of_sums(plan)?).data().and_then(infinity::guard).and_then(with_short_lists)
 }
 
 /// From the leaves up, since a type may change on the way.
@@ -227,6 +230,10 @@ impl Adapter {
                     case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
                 self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
                 self.unify_branches(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
+                // DataFusion tries a test once, to learn whether its branch can give a NULL.
+                if case.when_then_expr.iter().any(|(test, _)| test.is_volatile()) {
+                    return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
+                }
             }
             Expr::Cast(Cast { expr: value, field }) => self.prepare_for_cast(value, field.data_type()),
             Expr::TryCast(TryCast { expr: value, field }) => {
@@ -243,6 +250,7 @@ impl Adapter {
                 // DataFusion would take `TRY_CAST(x AS TINYINT) > 100` for `x > 100`.
                 return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
             }
+            Expr::Like(like) => self.ignore_case(like),
             // DataFusion looks for the pattern anywhere in the text.
             Expr::SimilarTo(like) => {
                 *like.pattern = binary_expr(
@@ -252,6 +260,15 @@ impl Adapter {
                 )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
+                ("nullif", [value, other]) if self.would_change(value, other) => {
+                    let of = self.type_of(value);
+                    // A divisor's guard stays as it is, for the planner to see.
+                    if of.is_numeric() && is_zero(other) {
+                        *other = lit(ScalarValue::new_zero(&of)?)
+                    } else {
+                        return self.unless_equal(std::mem::take(value), std::mem::take(other));
+                    }
+                }
                 ("nullif" | "coalesce" | "greatest" | "least", args) => self.unify(args.iter_mut().collect()),
                 ("round", [value, _]) if self.type_of(value).is_floating() => {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
@@ -328,6 +345,30 @@ impl Adapter {
             _ => {}
         }
         Ok(expr)
+    }
+
+    /// Whether the type in which they are compared has more places than the value's, or fewer digits.
+    fn would_change(&self, value: &Expr, other: &Expr) -> bool {
+        match (self.type_of(value), self.type_of(other)) {
+            (DataType::Date32, DataType::Timestamp(..)) | (DataType::Float32, DataType::Float64) => true,
+            (ours, theirs) => digits(&ours).is_some_and(|(_, places)| {
+                digits(&theirs).map_or(theirs.is_floating(), |(_, more)| more > places)
+            }),
+        }
+    }
+
+    /// NULLIF, which gives its first argument as it is.
+    fn unless_equal(&self, value: Expr, other: Expr) -> Result<Expr> {
+        let mut parts = 0;
+        value.apply(|_| {
+            parts += 1;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if parts > MOST_PARTS_COPIED || value.is_volatile() {
+            return not_impl_err!("the two arguments of this NULLIF differ in type; cast one of them");
+        }
+        let null = lit(ScalarValue::try_from(self.type_of(&value))?);
+        when(self.adapt(value.clone().eq(other))?, null).otherwise(value)
     }
 
     /// DataFusion would add days, or a time of day, as nanoseconds, of which it has only 292 years.
@@ -426,6 +467,11 @@ pub(super) fn constant(expr: &Expr) -> Option<i64> {
         }
         _ => None,
     }
+}
+
+fn is_zero(expr: &Expr) -> bool {
+    let constant = (!expr.any_column_refs()).then(|| worked_out(expr)).flatten();
+    constant.and_then(|it| it.cast_to(&DataType::Float64).ok()) == Some(0.0.into())
 }
 
 /// DataFusion merges two lists about one value as if they were sets of known values, and the value were never

@@ -24,6 +24,7 @@ mod frames;
 mod infinity;
 mod json;
 mod kernels;
+mod letters;
 mod long_match;
 mod numbers;
 mod patterns;
@@ -63,6 +64,7 @@ pub use floats::{Extreme, comparable, keep_signs_of_keys, mend_floats, mend_floa
 pub use frames::mend_frames;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
+pub use letters::Mended;
 pub use numbers::{follow_numbers, hugeints};
 use picks::Pick;
 pub use quantile::Quantile;
@@ -115,6 +117,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Json::ALL.map(ScalarUDF::from),
         Pick::ALL.map(ScalarUDF::from),
         Lengthening::all(),
+        Mended::all(),
         stepwise::Stepwise::all()
     )
     .collect()

@@ -178,7 +178,7 @@ fn may_be_null(constant: &Expr) -> bool {
     constant.exists(gives_null).unwrap_or(true) && worked_out(constant).is_none_or(|value| value.is_null())
 }
 
-fn worked_out(constant: &Expr) -> Option<ScalarValue> {
+pub fn worked_out(constant: &Expr) -> Option<ScalarValue> {
     let simplifier = ExprSimplifier::new(SimplifyContext::default());
     let coerced = simplifier.coerce(constant.clone(), &DFSchema::empty()).ok()?;
     simplifier.simplify(coerced).ok()?.as_literal().cloned()

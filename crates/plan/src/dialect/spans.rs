@@ -1,13 +1,19 @@
 //! Intervals compare by their length. Arrow compares their months, then their days, then the rest, so that 100 hours
 //! are less than a day. The time between two timestamps is a plain duration, and has no such trouble.
 
+use std::cell::LazyCell;
+
 use arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, not_impl_err};
-use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan, Operator};
 
 use super::adapt::Adapter;
 use super::casts::convert;
+use super::refusals::text_of;
 use super::{Kernel, is_comparison};
+use crate::sql::once::has;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const AS_KEYS: &str = "intervals cannot be grouped or matched; take EXTRACT(epoch FROM ..) of them";
@@ -97,6 +103,48 @@ impl Adapter {
     fn intervals<'a>(&self, kernel: Kernel, values: impl IntoIterator<Item = &'a mut Expr>) {
         values.into_iter().filter(|value| self.is_interval(value)).for_each(|value| kernel.apply(value));
     }
+}
+
+/// DuckDB adds the days and the hours of two durations apart, so that 20 hours and 20 hours have no day. Only EXTRACT can tell, and
+/// a duration is good for more than an interval is. So such a sum becomes an interval only in a query that takes a span apart.
+pub fn keep_parts_of_sums(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !has(&plan, takes_a_span_apart) {
+        return Ok(plan);
+    }
+    plan.transform_up_with_subqueries(|step| {
+        let (adapter, names) = (Adapter::over(&step.inputs()), NamePreserver::new(&step));
+        let is_duration = |it: &Expr| matches!(adapter.type_of(it), DataType::Duration(_));
+        let as_interval = |mut part: Expr| {
+            if let Expr::BinaryExpr(sum) = &mut part
+                && matches!(sum.op, Operator::Plus | Operator::Minus)
+                && is_duration(&sum.left)
+                && is_duration(&sum.right)
+            {
+                convert(&mut sum.left, &INTERVAL);
+            }
+            Ok(Transformed::yes(part))
+        };
+        step.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(as_interval)?.update_data(|expr| name.restore(expr)))
+        })
+    })
+    .data()
+}
+
+fn takes_a_span_apart(step: &LogicalPlan) -> bool {
+    let adapter = LazyCell::new(|| Adapter::over(&step.inputs()));
+    let takes_a_part = |part: &Expr| {
+        Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "date_part"
+            && matches!(&call.args[..], [unit, span]
+                if !text_of(unit).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) && adapter.is_span(span))))
+    };
+    let mut is_found = false;
+    _ = step.apply_expressions(|expr| {
+        is_found |= expr.exists(takes_a_part)?;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    is_found
 }
 
 fn has_interval(rows: &LogicalPlan) -> bool {

@@ -1,0 +1,15 @@
+# A sum of two durations carried its hours into days
+
+**How it showed.** The hour of 20 hours plus 20 hours, each a difference of timestamps, was 16. DuckDB's is 40.
+
+**Found by.** A tester who compared functions with DuckDB's.
+
+**Cause.** A duration is one number here. DuckDB adds days and hours apart.
+
+**Fix.** In a query that extracts a part of any span, other than its epoch, such a sum or difference is an interval (`keep_parts_of_sums` in `plan/dialect/spans.rs`).
+
+**Test.** `test_a_sum_of_durations_*` in `tests/defects/test_functions.py`.
+
+**Cost.** In such a query the sum has [the limits of an interval](../docs/sql.md#differences-from-duckdb): it cannot be a key, nor under `MAX` if it has over 24 hours.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,15 @@
+# NULLIF changed the type of its first argument
+
+**How it showed.** `20 // NULLIF(i, 0.0)` was 2.857 and not 2, and `NULLIF(big, 0e0)` lost a BIGINT's last digits.
+
+**Found by.** A tester who compared functions with DuckDB's.
+
+**Cause.** It gave the type in which it compares.
+
+**Fix.** Where that has more places or fewer digits, a zero takes the first argument's type, and with any other value the call becomes a `CASE` (`plan/dialect/adapt.rs`).
+
+**Test.** `test_nullif_gives_*` in `tests/defects/test_functions.py`.
+
+**Cost.** Such a `CASE` computes the first argument twice. So if that calls `random()`, or has over 1,000 parts, the query is refused until one of the two is cast.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,69 @@
+"""Functions that answered otherwise than DuckDB's for a few arguments."""
+
+import itertools
+
+from test_sql import FLAGS
+from test_types import check_both_paths
+
+
+def test_nullif_gives_its_first_argument_as_it_is(up):
+    cluster = up(FLAGS)
+    numbers = "i::INT AS i, (i * 1.25)::DECIMAL(9, 2) AS d, (i / 10)::FLOAT AS f, (i % 3)::DOUBLE AS x, 9007199254740993 * i AS big"
+    times = "DATE '2026-01-01' + i::INT AS day, TIMESTAMP '2026-01-01' + to_hours(i::INT * 24 + i::INT % 2) AS ts"
+    cluster.load("t", f"SELECT {numbers}, {times} FROM (SELECT nullif(range, 5) AS i FROM range(8))")
+    for value, other in itertools.product(["i", "d", "f", "big"], ["0.0", "0e0", "2.0", "2.500", "x", "d", "NULL::DOUBLE"]):
+        cluster.check(f"SELECT NULLIF({value}, {other})::TEXT, 20 // NULLIF({value}, {other}) FROM t WHERE i <> 0")
+    check_both_paths(
+        cluster,
+        "SELECT SUM(20 // NULLIF(i, 0.0)), SUM(NULLIF(big, 0e0))::TEXT, COUNT(NULLIF(i, x)) FROM t",
+        "SELECT NULLIF(day, ts)::TEXT, COUNT(*) FROM t GROUP BY 1",
+        "SELECT x, 100 // NULLIF(SUM(i), 0.0), NULLIF(COUNT(*), 3.0)::TEXT FROM t GROUP BY 1",
+        "SELECT y // 2 FROM (SELECT NULLIF(NULLIF(i, 2.0), x) AS y FROM t UNION ALL SELECT 9)",
+    )
+
+
+def test_lower_and_ilike_take_each_letter_by_itself(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT unnest(['İstanbul', 'istanbul', 'ΟΔΟΣ', 'οδος', 'οδοσ', 'École', 'A_b', 'ſ', '', NULL]) AS s")
+    check_both_paths(
+        cluster,
+        "SELECT lower(s), lower('İΣ'), COUNT(*) FROM t GROUP BY 1",
+        "SELECT a.s, b.s, a.s ILIKE b.s, COUNT(*) FROM t a, t b GROUP BY 1, 2, 3",
+        *(
+            f"SELECT s, COUNT(*) FROM t WHERE s {test} GROUP BY 1"
+            for test in ["ILIKE 'istanbul'", "NOT ILIKE 'İ%'", "ILIKE '%Σ'", "ILIKE 'S'", "ILIKE 'a\\_B' ESCAPE '\\'", "ILIKE NULL"]
+        ),
+    )
+
+
+def test_split_part_splits_from_the_left_even_if_it_counts_from_the_right(up):
+    cluster = up(FLAGS)
+    texts = "SELECT unnest(['aaa', 'a---b', 'a-b', '', NULL]) AS s"
+    cluster.load("t", f"FROM ({texts}), (SELECT unnest(['aa', '--', '-']) AS sep), (SELECT unnest([-9, -3, -2, -1, 1, 2]) AS n)")
+    check_both_paths(
+        cluster,
+        "SELECT s, sep, n, split_part(s, sep, n), COUNT(*) FROM t GROUP BY ALL",
+        "SELECT split_part(s, '--', -1), split_part('aaa', sep, -2), split_part('aaa', 'aa', -1), COUNT(*) FROM t GROUP BY ALL",
+    )
+
+
+def test_a_sum_of_durations_keeps_its_hours_apart_from_its_days(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT TIMESTAMP '2026-01-01' AS a, a + to_hours(range::INT * 7) AS b, a + INTERVAL 22 HOUR AS c FROM range(9)")
+    for span in ["(b - a) + (c - a)", "(b - a) - (c - a)", "(b - a) + (b - a) + (c - a)"]:
+        check_both_paths(
+            cluster,
+            f"SELECT EXTRACT(day FROM {span}), SUM(EXTRACT(hour FROM {span})), SUM(EXTRACT(epoch FROM {span})) FROM t GROUP BY 1",
+            f"SELECT EXTRACT(hour FROM s + (c - a)) FROM (SELECT *, {span} AS s FROM t) WHERE s > INTERVAL 1 HOUR",
+            f"SELECT EXTRACT(epoch FROM MAX({span})) FROM t",
+        )
+
+
+def test_a_case_that_draws_lots_can_give_a_null(up):
+    """Each of the queries failed in about every other run."""
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT range AS k FROM range(500)")
+    for _ in range(20):
+        values = {value for value, in cluster.sql("SELECT CASE WHEN random() < 0.5 THEN NULL ELSE 7 END FROM t")}
+        assert values == {None, 7}
+        cluster.check("SELECT COUNT(*) FROM t WHERE k IN (SELECT CASE WHEN random() < 0.5 THEN NULL ELSE 7 END FROM t)")
