@@ -14,4 +14,8 @@
 
 **Cost.** Such an aggregation has no estimates, also where its subquery only has a `LIMIT`, a window or groups of floats.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, found that `x > ALL (..)` still drew once for a value and once for a NULL, and that inside a CTE the copies of
+`= ALL` and `NOT IN` still had draws of their own.
+
+After that: such a subquery is labelled as it is copied (`keep_draw`), and the two readings of `ALL` and `ANY` count as two uses. `test_a_subquery_that_draws_lots_*` in
+`tests/defects/test_functions.py` shows it. Nobody has tried to break that yet.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a call is computed four times for a month, twice for a year, and more often if both ends count months. Over dates nothing changes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared nine frames with DuckDB's in both directions, with months at both ends, months beside days and hours, partitions and NULL keys.
+Eight agreed. `BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '30 days' PRECEDING` is refused, since its start can lie after its end.

@@ -29,4 +29,9 @@ A second engineer, who did not write it, repeated both of those left joins, with
 condition, took about a second or less.
 
 After that: whether a left join could pair too many is judged through unions, windows, limits and computed keys, by the columns that they are made of.
-`test_a_left_join_to_a_subquery_*` shows it. Nobody has tried to break that yet.
+`test_a_left_join_to_a_subquery_*` shows it.
+
+A second engineer, who did not write it, had no end in 10 s with a left join to `SELECT DISTINCT id, k`, and to `id % 2 * id`, which makes a hot key of a column that has none.
+
+After that: the keys of a grouping are followed too, and beside a key that is likely to be hot, a computed one is taken to be the same in every row, unless it is only shifted. Such a join stays where
+it was written, even if moving it would have paid. `test_a_left_join_is_not_moved_*` shows it. Nobody has tried to break that yet.

@@ -67,3 +67,14 @@ def test_a_case_that_draws_lots_can_give_a_null(up):
         values = {value for value, in cluster.sql("SELECT CASE WHEN random() < 0.5 THEN NULL ELSE 7 END FROM t")}
         assert values == {None, 7}
         cluster.check("SELECT COUNT(*) FROM t WHERE k IN (SELECT CASE WHEN random() < 0.5 THEN NULL ELSE 7 END FROM t)")
+
+
+def test_a_subquery_that_draws_lots_is_searched_for_a_null_in_the_same_rows(up):
+    """Whichever row is drawn, no k passes. With two draws, all did in one run of four."""
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT range AS k FROM range(500)")
+    drawn = "(SELECT v FROM (VALUES (NULL), (1000)) AS lots(v) ORDER BY random() LIMIT 1)"
+    for test in [f"k > ALL {drawn}", f"NOT (k < ANY {drawn})", f"k < 0 OR k * 0 + 1000 NOT IN {drawn}"]:
+        for _ in range(20):
+            assert cluster.sql(f"SELECT COUNT(*) FROM t WHERE {test}") == [[0]]
+            assert cluster.sql(f"WITH s AS (SELECT k FROM t WHERE {test}) SELECT COUNT(*) FROM s") == [[0]]

@@ -61,6 +61,23 @@ def test_a_left_join_to_a_subquery_is_not_moved_to_where_it_pairs_a_hot_key(star
     assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
 
+@pytest.mark.parametrize(
+    "rows",
+    ["SELECT DISTINCT id, k FROM c", "SELECT * FROM c UNION SELECT * FROM c", "SELECT id, id % 2 * id AS k FROM c"],
+    ids=["distinct", "union", "made_hot"],
+)
+def test_a_left_join_is_not_moved_to_where_it_pairs_a_key_that_is_grouped_or_made_hot(start, rows):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, -1, i) AS k, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(100000) r(i)", "--shard-key id")
+    for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
+        sql = f"SELECT {total} FROM a JOIN {{}} ON a.k = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
+        query = Query(cluster, sql.format("b"))
+        assert query.outcome(15) == "exact"
+        assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
+
+
 def test_a_cast_in_a_subquerys_key_fails_only_on_rows_that_have_a_partner(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")

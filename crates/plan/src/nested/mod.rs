@@ -23,7 +23,7 @@ use ballpark_error::Result;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
-pub(crate) use self::cut::Part;
+pub(crate) use self::cut::{Part, largest_table};
 use self::inline::Deferred;
 pub(crate) use self::split::{grouping_id, sets};
 use crate::finish::outer::{Context, Outlook};

@@ -1,7 +1,7 @@
 //! How many rows a join is likely to give, which decides the order of a chain.
 
 use ballpark_catalog::Repeats;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, Operator};
 
 use itertools::Itertools;
 
@@ -11,6 +11,7 @@ use super::ranges::{distinct, expected_rows};
 use super::scope::{Inputs, Scope};
 use super::source::{CACHED_ROWS, GATHERED_ROWS, TRIFLING_ROWS};
 use crate::JoinKind;
+use crate::dialect::arithmetic;
 
 /// Several keys are taken to be unique if they have so many values for each row.
 const VALUES_TO_SPARE: f64 = 4.0;
@@ -139,8 +140,17 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
     let most = |key: &Expr| {
         key.column_refs().into_iter().map(|it| repeats(&Expr::Column(it.clone()), scope)).fold(0.0, f64::max)
     };
+    let worst = |key: &Expr| match scope.uncast(key) {
+        key if key.try_as_col().is_some() || is_shifted(key) => most(key),
+        key => {
+            let inputs = (0..Inputs::BITS as usize).filter(|input| scope.inputs_of(key) >> input & 1 == 1);
+            inputs.map(|input| scope.facts(input).table_rows()).fold(0.0, f64::max)
+        }
+    };
+    let pairs =
+        |(ours, theirs): &(&Expr, &Expr)| (most(ours) * worst(theirs)).max(worst(ours) * most(theirs));
     let may_pair_too_many = (matches!(it.kind, JoinKind::Left) || it.on.len() > keys.len())
-        && keys.iter().all(|(ours, theirs)| most(ours) * most(theirs) >= Repeats::TOO_MANY_PAIRS);
+        && keys.iter().all(|key| pairs(key) >= Repeats::TOO_MANY_PAIRS);
     drops_rows
         && !may_pair_too_many
         && it.summary.is_none()
@@ -150,6 +160,13 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
         && (keys.iter().any(|(ours, _)| is_unique_in(input, ours, scope))
             || keys.iter().any(has_many_values)
             || !keys.is_empty() && !is_aligned())
+}
+
+/// Whether it is a column plus or minus a constant, and so repeats only as that column does.
+pub fn is_shifted(key: &Expr) -> bool {
+    let is_column =
+        |it: &Expr| matches!(if let Expr::Cast(cast) = it { &*cast.expr } else { it }, Expr::Column(_));
+    matches!(arithmetic(key), Some((a, Operator::Plus | Operator::Minus, b)) if is_column(a) && !b.any_column_refs())
 }
 
 /// Whether its tables are few enough rows to be looked up, and its own joins read nothing else.

@@ -127,6 +127,16 @@ pub fn tell_draws_apart(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
+/// For a subquery that is about to be copied, even inside a CTE. Its copies will share their random numbers.
+pub fn keep_draw(rows: &mut Arc<LogicalPlan>) -> Result<()> {
+    if rows.all_out_ref_exprs().is_empty() && has(rows, is_volatile) {
+        let labelled = LogicalPlanBuilder::from(rows.clone()).alias(format!("{DRAW}kept"))?;
+        let columns = labelled.schema().columns().into_iter().map(Expr::Column);
+        *rows = labelled.project(columns)?.build()?.into();
+    }
+    Ok(())
+}
+
 pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut uses = HashMap::new();
     let mut count = |node: &LogicalPlan| {
@@ -142,6 +152,17 @@ pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
         if let LogicalPlan::RecursiveQuery(it) = node {
             it.recursive_term.apply_with_subqueries(&mut count)?;
         }
+        // The rows of `x > ALL (..)` will be read a second time, to find a NULL.
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                if let Expr::SetComparison(it) = part
+                    && has(&it.subquery.subquery, is_volatile)
+                {
+                    it.subquery.subquery.apply_with_subqueries(&mut count)?;
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
         count(node)
     })?;
     uses.retain(|part, (_, count)| {

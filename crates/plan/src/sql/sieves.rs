@@ -15,6 +15,8 @@ use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 
 use super::Reference;
+use crate::nested::largest_table;
+use crate::online::is_shifted;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Moved {
@@ -101,35 +103,50 @@ fn between(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Result<Join> {
 }
 
 fn is_hot(join: &Join) -> bool {
-    let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left, false) * repeats(b, &join.right, false));
+    let pairs = join.on.iter().map(|(a, b)| repeats(a, &join.left, None) * repeats(b, &join.right, None));
     pairs.reduce(f64::min).is_some_and(|pairs| pairs >= Repeats::TOO_MANY_PAIRS)
 }
 
 /// A left join lists pairs itself, and so does one that tests more than its keys. The join above it may be what drops its hot key.
+/// Where the key of one side is likely to be hot, no chance is taken on the other.
 fn may_pair_too_many(sieve: &Join) -> bool {
-    let most = |key, rows| repeats(key, rows, true);
-    let mut pairs = sieve.on.iter().map(|(a, b)| most(a, &sieve.left) * most(b, &sieve.right));
+    let mut pairs = sieve.on.iter().map(|(a, b)| {
+        let product =
+            |ours, theirs| repeats(a, &sieve.left, Some(ours)) * repeats(b, &sieve.right, Some(theirs));
+        product(Guess::Likely, Guess::Worst).max(product(Guess::Worst, Guess::Likely))
+    });
     (sieve.join_type == JoinType::Left || sieve.filter.is_some())
         && pairs.all(|it| it >= Repeats::TOO_MANY_PAIRS)
 }
 
-/// How many rows one value of a stored column can have. Zero for anything else, unless it `guesses` by the columns that the key is
-/// made of.
-fn repeats(key: &Expr, rows: &LogicalPlan, guesses: bool) -> f64 {
+/// How often a key that is computed is taken to repeat.
+#[derive(Clone, Copy, PartialEq)]
+enum Guess {
+    /// As often as the columns that it is made of.
+    Likely,
+    /// In every row, unless it is only shifted.
+    Worst,
+}
+
+/// How many rows one value of a stored column can have. Zero for anything else, unless there is a `guess`.
+fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
     let at = match key {
-        Expr::Cast(cast) => return repeats(&cast.expr, rows, guesses),
-        Expr::Alias(alias) => return repeats(&alias.expr, rows, guesses),
+        Expr::Cast(cast) => return repeats(&cast.expr, rows, guess),
+        Expr::Alias(alias) => return repeats(&alias.expr, rows, guess),
         Expr::Column(column) => rows.schema().maybe_index_of_column(column),
+        _ if guess == Some(Guess::Worst) && !is_shifted(key) => {
+            return largest_table(rows).unwrap_or(0) as f64;
+        }
         _ => {
-            let parts = key.column_refs().into_iter().filter(|_| guesses);
-            return parts.map(|it| repeats(&Expr::Column(it.clone()), rows, guesses)).fold(0.0, f64::max);
+            let parts = key.column_refs().into_iter().filter(|_| guess.is_some());
+            return parts.map(|it| repeats(&Expr::Column(it.clone()), rows, guess)).fold(0.0, f64::max);
         }
     };
     let Some(at) = at else { return 0.0 };
     let by_place = |input: &LogicalPlan| {
-        repeats(&Expr::Column(Column::from(input.schema().qualified_field(at))), input, guesses)
+        repeats(&Expr::Column(Column::from(input.schema().qualified_field(at))), input, guess)
     };
-    let by_name = || rows.inputs().into_iter().map(|input| repeats(key, input, guesses)).fold(0.0, f64::max);
+    let by_name = || rows.inputs().into_iter().map(|input| repeats(key, input, guess)).fold(0.0, f64::max);
     match rows {
         LogicalPlan::TableScan(scan) => {
             let column = |it: &Reference| it.table.schema.index_of(rows.schema().field(at).name()).ok();
@@ -137,14 +154,18 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guesses: bool) -> f64 {
                 .and_then(|it| Some(it.table.segments.summary::<Repeats>(column(it)?).0))
                 .unwrap_or(0.0)
         }
-        LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input, guesses),
+        LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input, guess),
         LogicalPlan::SubqueryAlias(it) => by_place(&it.input),
         LogicalPlan::Filter(_) | LogicalPlan::Join(_) => by_name(),
-        LogicalPlan::Union(it) if guesses => it.inputs.iter().map(|input| by_place(input)).sum(),
+        LogicalPlan::Union(it) if guess.is_some() => it.inputs.iter().map(|input| by_place(input)).sum(),
         LogicalPlan::Window(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::Extension(_)
-            if guesses =>
+            if guess.is_some() =>
         {
             by_name()
+        }
+        // A key that is the only one does not repeat.
+        LogicalPlan::Aggregate(it) if guess.is_some() && it.group_expr.len() > 1 => {
+            it.group_expr.get(at).map_or(0.0, |key| repeats(key, &it.input, guess))
         }
         _ => 0.0,
     }

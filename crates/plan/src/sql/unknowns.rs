@@ -21,6 +21,7 @@ use itertools::Itertools;
 
 use super::correlated::AMONG;
 use super::library::LIBRARY;
+use super::once::keep_draw;
 use crate::online::constants;
 
 pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -153,6 +154,7 @@ fn value(expr: Expr, given: &[DFSchemaRef]) -> Result<Expr> {
     expr.transform_up(|part| {
         // `x > ALL (..)` becomes an EXISTS, in which `x` would be taken for the subquery's column of that name.
         if let Expr::SetComparison(mut compared) = part {
+            keep_draw(&mut compared.subquery.subquery)?;
             let rows = LogicalPlanBuilder::from(deciding_rows(&compared, given)?).alias("#compared")?;
             compared.subquery.subquery = rows.build()?.into();
             return Ok(Transformed::yes(Expr::SetComparison(compared)));
@@ -166,9 +168,10 @@ fn value(expr: Expr, given: &[DFSchemaRef]) -> Result<Expr> {
             let null = lit(ScalarValue::try_from(column.data_type())?);
             return Ok(Transformed::yes(nullif(part, null)));
         }
-        let Expr::InSubquery(InSubquery { expr: sought, subquery, negated }) = part else {
+        let Expr::InSubquery(InSubquery { expr: sought, mut subquery, negated }) = part else {
             return Ok(Transformed::no(part));
         };
+        keep_draw(&mut subquery.subquery)?;
         let column = Expr::Column(subquery.subquery.schema().columns().swap_remove(0));
         let exists = |rows| Expr::Exists(Exists::new(Subquery { subquery: rows, ..subquery.clone() }, false));
         let any = |condition| {
