@@ -2,6 +2,7 @@
 
 import itertools
 
+import pytest
 from test_sql import FLAGS
 from test_types import check_both_paths
 
@@ -78,3 +79,23 @@ def test_a_subquery_that_draws_lots_is_searched_for_a_null_in_the_same_rows(up):
         for _ in range(20):
             assert cluster.sql(f"SELECT COUNT(*) FROM t WHERE {test}") == [[0]]
             assert cluster.sql(f"WITH s AS (SELECT k FROM t WHERE {test}) SELECT COUNT(*) FROM s") == [[0]]
+
+
+def test_the_estimates_of_a_nested_query_have_one_zero(up):
+    """A small negative number rounds to -0.0. So in each inner group the zero has the sign of `side`."""
+    cluster = up("--workers 2 --partitions 2 --layout fixed")
+    rows = "SELECT range AS id, id % 2 * 2 - 1 AS side, (hash(id) % 100)::INT AS v FROM range(300000)"
+    cluster.load("t", f"SELECT *, round((id // 2 % 2 + 0.25::DOUBLE) * side) AS g FROM ({rows})", "--shard-key id")
+    groups = "(SELECT g, side, SUM(v) AS n FROM t GROUP BY 1, 2)"
+    for sql in [
+        f"SELECT g, SUM(n) FROM {groups} GROUP BY g",
+        f"SELECT g, SUM(n) OVER (PARTITION BY g) FROM {groups}",
+        f"SELECT g, SUM(n) OVER (ORDER BY g) FROM {groups}",
+        f"SELECT a.g, a.n + b.n FROM {groups} a JOIN {groups} b ON a.g = b.g AND a.side < b.side",
+    ]:
+        wanted = [total for key, total in cluster.duckdb.execute(sql).fetchall() if key == 0]
+        updates = cluster.updates(sql, max_step=0.2, seed=1)
+        estimates = [update["rows"] for update in updates if update["state"] == "running" and update.get("rows")]
+        assert estimates, sql
+        totals = [float(total["value"]) for key, total in estimates[-1] if key == 0]
+        assert totals == pytest.approx([float(total) for total in wanted], rel=0.2), sql

@@ -214,6 +214,11 @@ pub(super) fn singles(doubles: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
     Ok(Arc::new(singles))
 }
 
+/// Any values, fit to be sorted or told apart by their bits.
+pub fn as_keys(values: &ArrayRef) -> ArrayRef {
+    canonical(values, 0.0)
+}
+
 /// The same floats, with no negative NaN. A negative zero becomes `zero`.
 pub(super) fn canonical(floats: &ArrayRef, zero: f32) -> ArrayRef {
     match floats.data_type() {

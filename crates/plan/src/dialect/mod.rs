@@ -60,7 +60,7 @@ pub use adapt::adapt;
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;
 use covariance::Covariance;
-pub use floats::{Extreme, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
+pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};

@@ -14,6 +14,7 @@ use ballpark_error::Result;
 use itertools::Itertools;
 
 use super::GROUPS_IN_A_STEP;
+use crate::dialect::as_keys;
 
 /// A row keeps its bounds if an answer of other rows would be no likelier than this to have one with its keys. So a few
 /// customers of one name cost the others nothing.
@@ -41,7 +42,8 @@ pub fn ambiguous(
         RowConverter::new(candidates.iter().map(|key| SortField::new(key.data_type().clone())).collect())?;
     let hasher = RandomState::new();
     let hashes = |keys: &[ArrayRef]| -> Result<Vec<u64>> {
-        Ok(converter.convert_columns(keys)?.iter().map(|row| hasher.hash_one(row)).collect())
+        let keys = keys.iter().map(as_keys).collect_vec();
+        Ok(converter.convert_columns(&keys)?.iter().map(|row| hasher.hash_one(row)).collect())
     };
     let counts = hashes(candidates)?.into_iter().counts();
     let others = (all as f64 - 1.0).max(1.0);

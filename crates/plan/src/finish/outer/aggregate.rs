@@ -18,6 +18,7 @@ use super::column::{Column, Estimated, Kind};
 use super::frames::{Frame, Frames, Missing};
 use super::relation::{Key, Relation, Unseen};
 use super::room_for;
+use crate::dialect::as_keys;
 use crate::nested::{grouping_id, sets};
 use crate::online::{Planned, obstacle};
 
@@ -116,7 +117,8 @@ pub fn number_rows(keys: &[ArrayRef], rows: usize) -> Planned<(Vec<usize>, usize
     }
     let converter =
         RowConverter::new(keys.iter().map(|key| SortField::new(key.data_type().clone())).collect())?;
-    let (encoded, mut known) = (converter.convert_columns(keys)?, HashMap::new());
+    let (encoded, mut known) =
+        (converter.convert_columns(&keys.iter().map(as_keys).collect_vec())?, HashMap::new());
     let mut number = |row| {
         let next = known.len();
         *known.entry(row).or_insert(next)
@@ -150,7 +152,10 @@ fn called(frames: &Frames, call: &AggregateFunction, of: &DataType) -> Planned<C
         false => Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())),
     };
     let order: &UInt32Array = &frames.order;
-    let values: Vec<_> = arguments.iter().map(|it| take(&it.values, order, None)).try_collect()?;
+    let mut values: Vec<_> = arguments.iter().map(|it| take(&it.values, order, None)).try_collect()?;
+    if params.distinct {
+        values[0] = as_keys(&values[0]);
+    }
     let groups = frames.frames.iter().enumerate().flat_map(|(at, frame)| frame.rows.clone().map(move |_| at));
     let count = frames.frames.len();
     let values = (count > 0).then(|| {

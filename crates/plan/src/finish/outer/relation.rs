@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::column::{Column, Estimated, Kind, Total, floats};
 use super::{Context, room_for};
+use crate::dialect::as_keys;
 use crate::finish::delta::Presence;
 use crate::finish::luck::{By, Contest, comparisons, tests_in};
 use crate::online::{Domain, Planned, Scope, obstacle, substitute};
@@ -483,7 +484,7 @@ pub fn in_order<'a>(
     keys: impl Iterator<Item = (&'a Column, SortOptions)>,
     rows: usize,
 ) -> Planned<UInt32Array> {
-    let keys = keys.map(|(key, options)| SortColumn { values: key.values.clone(), options: Some(options) });
+    let keys = keys.map(|(key, options)| SortColumn { values: as_keys(&key.values), options: Some(options) });
     match &keys.collect_vec()[..] {
         [] => Ok(first(rows)),
         keys if keys.iter().any(|key| key.values.data_type().is_nested()) => obstacle("it sorts by a list"),

@@ -23,6 +23,7 @@ use itertools::Itertools;
 use super::column::{Column, Doubt, Estimated, Kind, Quantity, floats};
 use super::frames::{Frame, Frames, Missing, PICKED, UNSEEN, free_combinations, intervals, unseen_reach};
 use super::relation::{Relation, in_order, options};
+use crate::dialect::{as_keys, mend_floats};
 use crate::finish::certain::ANYTHING;
 use crate::finish::delta::Presence;
 use crate::online::{Planned, obstacle};
@@ -70,6 +71,7 @@ impl<'a> Sorted<'a> {
         let order =
             in_order(keys.iter().zip(directions.chain(params.order_by.iter().map(options))), input.rows())?;
         let mut partition_keys: Vec<_> = keys.iter().map(|key| key.take(&order)).try_collect()?;
+        partition_keys.iter_mut().for_each(|key| key.values = as_keys(&key.values));
         let order_keys = partition_keys.split_off(params.partition_by.len());
         let ranges = match &partition_keys.iter().map(|key| key.values.clone()).collect_vec()[..] {
             _ if input.rows() == 0 => Vec::new(),
@@ -134,7 +136,7 @@ impl<'a> Sorted<'a> {
             self.rows.columns.iter().map(|column| column.values.clone()).collect(),
             &RecordBatchOptions::new().with_row_count(Some(self.rows.rows())),
         )?;
-        let (expr, props) = (Expr::from(call.clone()), ExecutionProps::new());
+        let (expr, props) = (mend_floats(call.clone().into(), &*self.rows.schema)?, ExecutionProps::new());
         let function = create_window_expr(&expr, &self.rows.schema, &props, &Default::default())?;
         let mut parts = vec![new_null_array(of, 0)];
         for (range, _) in &self.partitions {
