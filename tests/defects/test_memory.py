@@ -223,6 +223,13 @@ def test_a_count_of_distinct_values_spills_beside_a_median(start):  # noqa: F811
     cluster.check("SELECT COUNT(DISTINCT s), MEDIAN(a) FILTER (WHERE id < 100) FROM t", seconds=300)
 
 
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_count_of_distinct_values_spills_beside_an_ordered_aggregate(start):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
+    cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
+    cluster.check("SELECT COUNT(DISTINCT s), STRING_AGG(s, ',' ORDER BY id) FILTER (WHERE id < 3) FROM t", seconds=300)
+
+
 def test_a_count_of_distinct_values_spills_under_a_rollup(start):  # noqa: F811
     cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
     cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
