@@ -12,4 +12,5 @@
 
 **Cost.** A padded amount such as `007.50` needs `--type`, even for a table that exists, as `007` did already.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded eight columns of codes and amounts, two of them into tables that existed too. Codes kept their zero, even after
+30,000 rows. But `-038.9` and `+038.9` still lose it. And one padded amount now makes a guessed column text, where it was DOUBLE.

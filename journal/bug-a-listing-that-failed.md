@@ -14,4 +14,6 @@
 
 **What is left.** A user who may not list a table's log can still load a file of it by its name, since nothing that they may see says whose it is.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, answered the listings of a log with 400, 401, 403, 404, nothing, and pages that are no listing. No folder or pattern
+loaded a Delta table's files. A file named alone did after 401, 403 and such a page. But a plain file, which loaded before, was refused for good if a `metadata` above it had a key with `//`,
+`/./` or a tab.

@@ -12,4 +12,5 @@
 
 **Cost.** That folder stays until an operator removes it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, changed the number in all records and in one. The worker started and took loads each time. But a second mismatch deleted
+the mirror that the first had kept aside.

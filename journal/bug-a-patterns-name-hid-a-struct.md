@@ -12,4 +12,5 @@
 
 **Cost.** A request for the columns of each table of such a query.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran nine such queries, and got no wrong answer. But five that were answered before are refused until the files get an
+alias, such as `SELECT price.id FROM 'price-1.csv'` where there is a column `price.1`.

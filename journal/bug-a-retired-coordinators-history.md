@@ -24,3 +24,6 @@ names. So such a stop adds a version to the catalog, and may make that table. `t
 retired one. Each of 2,414 answered queries was in the history once.
 A second engineer, who did not write the loading, stopped a coordinator while the other was stopped or paused, while the workers were paused for the whole 5 s or
 nearly, and with the whole cluster. Once all ran again, each of 150 queries was there once. None was retired.
+Another, who did not write the load at a first stop, stopped new clusters of one and two coordinators. The rows were there once, and closed to a reader. But such a cluster then has its own
+`query_history`, so a full restore leaves out the backup's, and says so. A stop after the workers' takes 5 s. The changed test only lost its mark as expected to fail, and fails on the build
+before.

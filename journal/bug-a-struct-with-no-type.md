@@ -13,4 +13,6 @@ for Parquet loaded into any table that had both columns.
 
 **Cost.** A struct `a` that is kept whole beside a column `a.1` needs its `--type a=JSON` in every load.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, made 27 series of loads, with structs, untyped columns, texts and dotted names in either order, and with flags that
+rename, skip and filter. No value was lost. If the untyped file is loaded first and alone, later structs go whole into its column. A struct that was kept whole now leaves its column NULL
+under `--merge-schema` once the table has a dotted column of that name.

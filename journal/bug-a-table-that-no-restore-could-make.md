@@ -17,3 +17,4 @@ So did one after a table had been given a name of 70,000 characters.
 of 4,096 bytes, and upgraded and restored a cluster that had such tables. But a shard key with a name of 70,000 characters still stopped a restore. And a table with
 a name of 5,000 bytes now comes back under a shortened one, so a view of it is left out, with a warning.
 A table whose shard key or time column has such a name is now restored without it, with a warning: `test_a_table_whose_key_has_a_very_long_name_is_restored`.
+Another, who did not write that, restored keys and time columns with names of 4,096, 4,097 and 70,000 bytes. Every table came back.

@@ -12,4 +12,5 @@
 
 **Cost.** In such a cluster, a view whose table is gone for good keeps loaders from its other tables until it is dropped.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, named the table in 12 ways, and dropped or renamed it. Nine held, and five harmless views kept no loader out. But in all
+three with `WITH RECURSIVE`, where a WITH table has the table's name, the loader still widened the view.

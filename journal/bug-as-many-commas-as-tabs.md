@@ -12,4 +12,5 @@
 
 **Cost.** Such a file needs `--delimiter`, even where the comma was right.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded ten files, nine with ties, some with quotes, inch marks or no rows. Three that loaded before now need
+`--delimiter`. Two that were refused as ragged now load by the delimiter that all rows use alike.

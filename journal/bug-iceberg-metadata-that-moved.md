@@ -16,4 +16,6 @@
 if nothing had moved and later writes had failed before their commits. Only the catalog knows, and refusing every folder would end loads by folder.
 `test_an_iceberg_folder_whose_metadata_has_moved_out_*` in tests/defects/test_remnants.py is expected to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, moved the metadata two folders down, which was refused, and back, which loaded rightly. So did a folder with a copy of its
+metadata, broken files and a circle of links. But a move into `data` still gave the old rows. And a sound table in a bucket, which loaded before, was refused for a key `logs//x.txt` in its
+folder.

@@ -13,4 +13,6 @@ called `unit price` was refused as renamed.
 
 **Cost.** A load tells workers those paths, in a field that an earlier release ignores. The embedded cluster loads its copy of a Delta or Iceberg table once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded lists of lists, maps and lists in structs, adopted and written, with spaces in their names and after an added
+field. All were right. A written list with nine odd keys, among them `a²` and one in Hindi, is still refused as renamed, and an adopted one whose own name has changed is refused as before.
+In an adopted file, a field that is dropped and added again under its name keeps its old values.

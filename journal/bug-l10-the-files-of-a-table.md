@@ -18,7 +18,7 @@ need `--format`. `test_the_files_of_an_iceberg_table_*` and `test_plain_files_lo
 
 **Outside `metadata`.** The files of a table that was made with a `write.metadata.path` still loaded too. Files under a `data` whose names have a UUID, as Iceberg's writers give them,
 are now refused if metadata and a manifest lie in that folder's parent, or in one of up to 16 folders beside it. That costs such files a request for each.
-`test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it, and nobody has tried to break it yet. Metadata that lies further off is not found, and the case `elsewhere` is expected to fail.
+`test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it. Metadata that lies further off is not found, and the case `elsewhere` is expected to fail.
 Searching every folder under every folder above a file would go through the whole disk or bucket for each load.
 
 **What is left.** Files that a table keeps outside its own folder altogether still load as plain files if a pattern names them. No folder above them leads to the table, and
@@ -29,3 +29,5 @@ The case `elsewhere` of `test_the_files_of_an_iceberg_table_are_refused_outside_
 (bug-links-across-sources.md).
 Another, who did not write the search outside `data`, named the files of seven local layouts in six ways each. Five layouts were refused or gave the right rows. The
 two that were made with a `write.metadata.path` loaded their deleted rows, even from `data`.
+Another, who did not write the search beside `data`, named such a table's folder, its `data`, a pattern and a link, and tried hashed folders. All were refused, and a plain file with a UUID
+beside other tables loaded. But with `write.data.path` set too, the files loaded with their deleted rows. And the refusal's advice, to load the table's folder, is refused in turn.

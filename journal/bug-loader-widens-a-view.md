@@ -23,3 +23,4 @@ the commit, for `INSERT` too. `test_a_load_that_began_before_*` in `tests/defect
 Another, who did not write the check at the commit, made the view during a load, a staged load and an `INSERT`, and revoked during a load. Each was refused. But a
 publication of staged rows, whose body was sent slowly while the view was made, went in and widened it.
 That is mended: a publication is checked again too, once its rows have been verified. `test_a_publication_that_began_before_*` in `tests/defects/test_remnants.py` shows it.
+Another, who did not write that, made a view of a view, and revoked, during a slow publication. Both were refused, and a plain one went in.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, served 11 statuses and a body that broke off. Redirects were followed, and no part was loaded. A whole file with 201 or
+203, which loaded before, is refused too.

@@ -14,4 +14,6 @@ without a word. And `../other/a.csv`, named from a folder `year=2025`, got that 
 **Cost.** JSON that a file has inside a string needs `--type p=VARCHAR` to be unwrapped. A table does not remember that a column is JSON, so each load needs the flag.
 An earlier release's workers still drop the quotes, and so have the parts of a long load that such a release began.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, named JSON in other cases, for an inner field, and with `--rename`, `--where` and `--null`, for CSV and Parquet too, and
+tried six paths with `..`, `.` and a link. Nothing that loaded before was refused. A `..` after a link is undone by name, so the file gets the folders of the path and not those that it lies
+in, as before.
