@@ -13,4 +13,5 @@ Never to move a cast would have brought the hot key's pairs back for texts that 
 
 **Cost.** Such a query has no more estimates, and lists all of a hot key's pairs if it has one. If the bad row does have a partner, the error comes later. A statement that writes is not tried again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried seven such keys on both paths. Casts to numbers and dates, and a square root, were answered. A division by zero
+or an overflow on a row with no partner still failed, and so did the cast before `NOT IN`, with estimates. Those failed before the fix too.

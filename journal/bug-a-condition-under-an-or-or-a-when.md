@@ -12,4 +12,5 @@
 
 **Cost.** Where a later part calls a function, casts or computes, the rows that are left to it are copied. It was not measured.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 170 queries with DuckDB on both paths: conditions with NULLs in keys, grouping sets, windows, joins and
+filters, and up to 22 levels deep. Three corrections were compared too, and conditions of up to 900 parts with the build before. None was wrong, newly refused or much slower.

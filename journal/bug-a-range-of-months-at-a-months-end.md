@@ -14,3 +14,7 @@
 
 **Who tried to break it.** A second engineer, who did not write it, compared nine frames with DuckDB's in both directions, with months at both ends, months beside days and hours, partitions and NULL keys.
 Eight agreed. `BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '30 days' PRECEDING` is refused, since its start can lie after its end.
+
+Another, who did not write it, compared some 140 windows with DuckDB and with the build before. Such a frame whose ends can cross was refused even where they cross in no row, and the
+build before had answered that rightly. Over dates, in both builds, it counted -3 rows or failed with `internal`. `LAG` with a frame written out differed from DuckDB in both builds,
+which was not looked into.

@@ -13,4 +13,5 @@ semi and anti joins too. With `EXCLUDE` or `REPLACE` that one stays [refused](..
 
 **Cost.** A statement with a USING has each item of its FROMs walked once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 45 stars beside a USING in CTEs, views and subqueries with DuckDB and with the build before. None had
+become wrong or refused. But in both builds, a `*` over `z JOIN u ON ..` lacked a column if a CTE or a subquery had `z SEMI JOIN u USING (id)`, or an anti join.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 30 such orders, with joins, grouping sets, `DISTINCT` and windows, with DuckDB and with the build
+before, on both paths. None was wrong or newly refused.

@@ -13,4 +13,5 @@ the subquery was taken for the group's own aggregate.
 
 **Cost.** If that key is grouped by its place or alias, and written out again elsewhere, the query is refused. So is the second above, unless its aggregate has an alias.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 60 such orders with DuckDB and with the build before. None had become wrong or refused. One was wrong
+in both: `ORDER BY (y * g - 3)::BIGINT` beside the key `CAST(y * (g - 3) AS BIGINT)`.

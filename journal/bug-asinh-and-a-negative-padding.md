@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared both functions of floats, integers and decimals, and paddings with negative, tiny and NULL lengths, with
+DuckDB. All agreed, but `asinh(1e308)` and `acosh(1e308)` were infinite, as before the fix.

@@ -13,4 +13,5 @@ The name that is checked is still [the one that is used](bug-s08-kelvin-sign.md)
 
 **Cost.** Such a query is planned twice. One that needs both readings, for a column that a file called `Âge` in the table `été`, needs quotes. Where both `"Été"` and `été` exist, a query's `Été` is the first, as it was.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 25 statements with such names. A reader reached a revoked table by none of seven queries. After `CREATE
+TABLE Ö AS SELECT id AS Ä ..`, `SELECT Ä FROM Ö` is refused, with the advice to write `ö`.

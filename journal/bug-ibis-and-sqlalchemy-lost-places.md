@@ -14,7 +14,7 @@ while DuckDB's number is the right one: one text would need two answers. The Pyt
 such cast. It stays open for whoever connects with Ibis's own. There `(x * 100).round() / 100` rounds once.
 
 **Test.** `test_what_sqlalchemy_divides_by_*` and `test_what_ibis_rounds_is_answered_as_in_duckdb` in `tests/defects/test_drivers.py`. `test_what_ibis_rounds_is_rounded_once` is expected to fail.
-`test_ibis_rounds_once_*` in `tests/clients/test_tools.py` is of our backend, which nobody has yet tried to break.
+`test_ibis_rounds_once_*` in `tests/clients/test_tools.py` is of our backend.
 
 **Cost.** In SQLAlchemy such a divisor needs `cast(b, Double)`.
 
@@ -23,3 +23,5 @@ integers and decimals: `t.id.mean().round(1)` and `func.sum(m) / func.avg(id)`, 
 
 A second engineer, who did not write it, checked the changed test. It asks for DuckDB's numbers on the same three queries, which is as strict as asking for their refusal.
 It and the one that is expected to fail ask for different numbers from the same SQL, so they cannot both pass.
+
+A second engineer, who did not write it, compared 37 roundings, remainders and logarithms of floats, integers and decimals through our backend with Ibis over DuckDB. All agreed.

@@ -18,4 +18,6 @@ With every attempt made to do this, 500 random mixes of aggregates and sets, som
 
 **Who tried to break it.** A tester who did not write it compared random mixes of distinct, plain and filtered aggregates with DuckDB, after a shortage, with NULLs, NaN and negative zero. None was wrong or failed.
 
-Nobody has yet tried to break it beside other aggregates, or under several sets.
+A second engineer, who did not write it, ran 26 random mixes of other aggregates and sets over 700,000 rows, where one such mix was seen to outgrow the memory of the build before. 23
+equalled DuckDB. Two with a repeated set ended with `out_of_memory`, as said above. One with `MEDIAN(DISTINCT ..)` under three sets was given up after 20 s on busy cores; it had run out
+of memory before. 76 more over 400,000 rows, which may not have spilled, were right.

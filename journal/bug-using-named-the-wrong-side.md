@@ -26,4 +26,7 @@ A second engineer, who did not write it, found each such named join refused. But
 side's key, and counted 17 rows for 50. A `FULL JOIN` was wrong likewise.
 
 After that: it is refused, as it is without parentheses.
-`test_a_join_in_parentheses_*` shows it. Nobody has tried to break that yet.
+`test_a_join_in_parentheses_*` shows it.
+
+A second engineer, who did not write it, found that a semi or an anti join by `USING` still took the left side's key: `t SEMI JOIN (z RIGHT JOIN u USING (id)) USING (id)` counted 20
+rows for 60. And `(t JOIN z USING (id)) RIGHT JOIN u USING (id)`, which had been answered rightly, was newly refused, with three like it.
