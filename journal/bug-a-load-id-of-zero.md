@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded twice with each of `0`, `'0'`, NumPy's zero, `0.0`, `False`, a UUID of zeros and a space. Each was stored once, and `None` twice.

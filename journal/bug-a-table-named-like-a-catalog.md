@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried such tables with a schema, in quotes and in capitals. None was taken for empty. While a user's table has the name of a catalog that is not there, such as `pg_description`, a query of that catalog by its bare name is now refused.

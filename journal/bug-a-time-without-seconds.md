@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared eleven spellings with DuckDB, in casts and beside timestamps, dates and texts. None gave another answer. `24:00` is refused, though DuckDB reads it.
 
 The same tester found that outside UTC, JDBC's `setTimestamp` meets [the refusal of a bare text with an offset](bug-an-offset-was-dropped-beside-a-timestamp.md). That stays, since the driver
 sends no type, and either reading of the offset is wrong for some column. [The guide](../docs/clients.md#postgresql) says what to write.
