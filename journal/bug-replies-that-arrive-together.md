@@ -16,4 +16,4 @@ The same queries then peaked at 344 and 398 MiB.
 **Cost.** One more header in each reply between nodes. A node that does not send it is still understood. Queries with large replies lose their estimates sooner when they come together.
 In one of four runs, on a crowded host, one of the 40 ended with `out_of_memory` on the exact-only path. None did in three runs without the fix.
 
-**Who tried to break it.** A second engineer, who did not write it, ran grouped queries and joins with long keys, alone and up to 40 at once, with `--memory` of 256 and 512, and with one worker paused and another killed. All ended exact and right, and no lone query lost estimates that it had before. In five rounds of 40 none failed. The coordinator's own memory, where measured, peaked at 419 MiB. With mapped files it peaked at 583, against over 1,000 before. Sixteen at once lost their estimates more often, and in one run took 24 s against 10, on a less optimised build. Merge trees were not tried.
+**Who tried to break it.** A second engineer, who did not write it, ran grouped queries and joins with long keys, alone and up to 40 at once, with `--memory` of 256 and 512, and with one worker paused and another killed. All ended exact and right, and no lone query lost estimates that it had before. In six rounds of 40 none failed. The coordinator's own memory, where measured, peaked at 460 MiB. With mapped files it peaked at 583, against over 1,000 before. Sixteen at once lost their estimates more often, and in one run took 24 s against 10, on a less optimised build. Merge trees were not tried.
