@@ -14,4 +14,4 @@
 
 **Who tried to break it.** A second engineer, who did not write it, sent about 130 statements of these kinds, some with another after them, to this build and the one before. No change was dropped after any of them. `SET ROLE` or `SET NAMES` with no value takes a `COMMIT` after it for one. Some valid forms are now refused, such as `SET CONSTRAINTS a, b IMMEDIATE`, `SET x FROM CURRENT` and `RESET TRANSACTION ISOLATION LEVEL`.
 
-The same tester found that `READ ONLY` is accepted and has no effect. That was not changed, and [the guide](../docs/clients.md#postgresql) says so.
+The same tester found that `BEGIN READ ONLY` was accepted, and then wrote. It now refuses each change: `test_a_read_only_transaction_changes_nothing`.

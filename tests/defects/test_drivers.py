@@ -299,6 +299,29 @@ def test_a_statement_after_a_missing_semicolon_is_not_dropped(up):
             db.execute(command)
 
 
+def test_a_read_only_transaction_changes_nothing(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    with postgres(cluster, cluster.token) as db:
+        for beginning in ["BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY", "COMMIT AND CHAIN"]:
+            db.execute(beginning)
+            for change in ["INSERT INTO t VALUES (1)", "DROP TABLE t"]:
+                with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                    db.execute(change)
+        db.execute("COMMIT")
+        db.execute("INSERT INTO t VALUES (2)")
+    assert cluster.sql("SELECT n FROM t") == [[2]]
+
+
+def test_a_table_may_be_named_like_a_function(up):
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        db.execute("CREATE TABLE version (id INTEGER)")
+        db.execute("INSERT INTO version (id) VALUES (1)")
+        assert db.execute("SELECT id FROM version").fetchall() == [(1,)]
+        assert "PostgreSQL" in db.execute("SELECT version()").fetchone()[0]
+
+
 def test_a_table_that_is_named_like_a_catalog_is_not_taken_for_an_empty_one(up):
     cluster = up(ONE)
     with postgres(cluster, cluster.token) as db:

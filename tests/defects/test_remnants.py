@@ -419,3 +419,13 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     eventually(lambda: isinstance(ask(cluster, asked), list))
     rows = cluster.sql(asked)
     expect(rows == [[1]], rows)
+
+
+@pytest.mark.xfail(raises=psycopg.Error)
+@pytest.mark.parametrize("condition, value", [("at = %s", "2026-01-01 10:00:00+01"), ("n = ANY(%s)", [1, 2])])
+def test_a_parameter_that_drivers_send_is_read(up, condition, value):
+    """The first is what JDBC's `setTimestamp` sends outside UTC."""
+    cluster = up("--workers 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n, TIMESTAMP '2026-01-01 10:00:00' AS at")
+    with postgres(cluster) as db:
+        assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [value]).fetchall() == [(1,)]

@@ -91,7 +91,9 @@ impl Reply {
 }
 
 enum Command {
-    Begin,
+    Begin {
+        is_read_only: bool,
+    },
     /// With `AND CHAIN`, the client is then in another transaction.
     End {
         commits: bool,
@@ -121,7 +123,9 @@ impl Command {
         });
         let tokens: Vec<_> = tokens.collect();
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-            ["begin", modes @ ..] | ["start", "transaction", modes @ ..] if are_modes(modes) => Self::Begin,
+            ["begin", modes @ ..] | ["start", "transaction", modes @ ..] if are_modes(modes) => {
+                Self::Begin { is_read_only: modes.contains(&"only") }
+            }
             ["savepoint", name] => Self::Savepoint(name.to_string()),
             ["release", name] | ["release", "savepoint", name] => Self::Release(name.to_string()),
             [verb @ ("commit" | "end" | "rollback" | "abort"), "work" | "transaction", rest @ ..]
@@ -166,7 +170,7 @@ impl Command {
     }
 }
 
-/// Of a transaction. None has any effect.
+/// Of a transaction. Only READ ONLY has any effect, and only after BEGIN.
 fn are_modes(words: &[&str]) -> bool {
     const WORDS: &str = "work transaction isolation level serializable repeatable read committed uncommitted \
                          write only not deferrable ,";
@@ -272,15 +276,17 @@ impl Session {
     pub async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         let caller = self.gateway.authenticate(&self.token)?;
         Ok(match Command::of(sql) {
-            Command::Begin => {
+            Command::Begin { is_read_only } => {
                 self.transaction.is_begun = true;
+                self.transaction.is_read_only |= is_read_only;
                 Reply::tag("BEGIN")
             }
             Command::End { commits, chains } => {
-                let is_begun = chains && self.in_transaction();
+                let (is_begun, is_read_only) =
+                    (chains && self.in_transaction(), chains && self.transaction.is_read_only);
                 let outcome = if commits { Ok(()) } else { self.roll_back().await };
                 self.transaction = Transaction::default();
-                self.transaction.is_begun = is_begun;
+                (self.transaction.is_begun, self.transaction.is_read_only) = (is_begun, is_read_only);
                 outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
             }
             Command::Savepoint(name) => {
@@ -367,6 +373,9 @@ impl Session {
         let running = gateway.change(sql, &load_id, &caller, earshot.clone());
         let judging = async {
             check_length(sql)?;
+            if transaction.is_read_only {
+                return Err(Error::user("read_only", "this transaction was begun as READ ONLY"));
+            }
             let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
             transaction.require_allowed(&effect, ends_batch).map(|()| effect)
         };

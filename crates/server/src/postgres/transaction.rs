@@ -23,6 +23,7 @@ const LONGEST_NAME: usize = 63;
 pub struct Transaction {
     /// Whether a BEGIN has made it outlast its batch.
     pub is_begun: bool,
+    pub is_read_only: bool,
     has_savepoint: bool,
     /// Each has a name, and Ballpark's settings as they were. Nothing else is changed after one.
     savepoints: VecDeque<(String, Settings)>,

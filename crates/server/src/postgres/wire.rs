@@ -265,6 +265,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "unknown_table") => "42P01",
         (_, "unknown_column") => "42703",
         (_, "unknown_statement") => "26000",
+        (_, "read_only") => "25006",
         (_, "table_exists") => "42P07",
         (_, "overflow") => "22003",
         (_, "division_by_zero") => "22012",

@@ -60,7 +60,10 @@ pub fn is_asked_by(sql: &str) -> bool {
         Some((Token::Word(word), _)) => word.value.to_lowercase(),
         _ => String::new(),
     };
-    let is_call = |at: usize| matches!(tokens.get(at + 1), Some((Token::LParen, _)));
+    // A table's columns may follow its name in brackets too.
+    let names_a_table =
+        |at: usize| ["into", "table", "exists", "view"].contains(&word(at.wrapping_sub(1)).as_str());
+    let is_call = |at: usize| matches!(tokens.get(at + 1), Some((Token::LParen, _))) && !names_a_table(at);
     (0..tokens.len()).any(|at| match word(at).as_str() {
         "pg_catalog" | "information_schema" => true,
         "from" | "join" => has_view(&word(at + 1)),
