@@ -6,14 +6,15 @@
 
 **Cause.** The catalog's members were in sight again when the refusal fell due. So the query waited, for two reads and for the lapse to be made up for, over connections that were still backing off.
 
-**Fix.** A client that may go elsewhere is also refused at 1.2 s if the members were out of sight from 0.5 s to 1 s.
+**Fix.** A client that may go elsewhere is also refused at 1.2 s if the members were out of sight from 0.2 s to 0.7 s.
 
 **Test.** `a_client_is_refused_in_time_though_*` in `crates/catalog/src/tests/commits.rs`, which judges no time. The checker's script judged the times on real nodes: on a crowded host, 1 query of 280 took 1.52 s, and the rest less than 1.5.
 
-**Cost.** Those queries are refused, and go to another coordinator or come again. A read that takes over half a second asks each member once more.
+**Cost.** Those queries are refused, and go to another coordinator or come again. A read that takes over 0.2 s asks each member once more.
 
 **What is left.** The waits before a first line have no deadline over them all. In `nested` on seed 7919, a query that came 1.5 s after a cut had healed met a witness that was paused a second later, and had no line for 1.5 s.
 Its neighbours had theirs 0.1 s after that. One deadline for all was not tried, since it would also refuse every query of a catalog that is only slow. No test has made this happen again.
 
 **Who tried to break it.** A second engineer, who did not write it, made 38 cuts of 0.3 to 1.6 s under 760 queries. Cuts of up to 0.6 s refused none, and most longer ones one or two more of
 20 than before. But six queries, asked half a second into a cut of 1.3 to 1.4 s on busy cores, still waited 1.51 to 1.52 s.
+That look was from 0.5 s to 1 s then, as it was for the 280 queries above, and has been moved 0.3 s earlier.

@@ -17,3 +17,4 @@
 **Who tried to break it.** A second engineer, who did not write it, answered the listings of a log with 400, 401, 403, 404, nothing, and pages that are no listing. No folder or pattern
 loaded a Delta table's files. A file named alone did after 401, 403 and such a page. But a plain file, which loaded before, was refused for good if a `metadata` above it had a key with `//`,
 `/./` or a tab.
+A listing with a key that cannot be named now counts as one that is closed: `test_an_odd_key_elsewhere_*`.

@@ -15,7 +15,7 @@ workers and the catalog, which may be stopping too. One that is stopping takes n
 A backup has only the rows that are in the table.
 
 **With no other running.** The rows stayed in its folder then, and were lost if it was retired. Now it loads whatever nobody takes, within the same 5 s and under the same
-names. So such a stop adds a version to the catalog, and may make that table. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
+names. So such a stop adds a version to the catalog. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
 
 **What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. Nothing else has them then, and nothing can take them.
 `test_a_coordinator_that_stops_after_its_workers_*` is expected to fail.
@@ -27,3 +27,6 @@ nearly, and with the whole cluster. Once all ran again, each of 150 queries was 
 Another, who did not write the load at a first stop, stopped new clusters of one and two coordinators. The rows were there once, and closed to a reader. But such a cluster then has its own
 `query_history`, so a full restore leaves out the backup's, and says so. A stop after the workers' takes 5 s. The changed test only lost its mark as expected to fail, and fails on the build
 before.
+
+An only coordinator was also made to load its rows before `query_history` exists. That worked, but a new cluster that had been stopped once then kept its own history in a restore, and left out the backup's.
+That is worse, so it was undone, and that case of `test_an_only_coordinator_*` is expected to fail.

@@ -14,3 +14,4 @@
 
 **Who tried to break it.** A second engineer, who did not write it, named the table in 12 ways, and dropped or renamed it. Nine held, and five harmless views kept no loader out. But in all
 three with `WITH RECURSIVE`, where a WITH table has the table's name, the loader still widened the view.
+That is mended: under `RECURSIVE` only the step of the recursion sees the WITH table. The test has that case.

@@ -1652,6 +1652,15 @@ def test_the_name_that_a_pattern_is_given_hides_no_struct(embedded, tmp_path):
     embedded.client.load("log", pa.table({"event.id": [1]}))
     assert embedded("SELECT event.id FROM log, 'event-ids.csv'") == [[1]]
     assert embedded("SELECT event.id FROM 'event-ids.csv'") == [[5]]
+    write(tmp_path / "price-1.json", '{"id": 6, "price": {"net": 1}}\n')
+    assert embedded("SELECT price.id FROM 'price-1.json'") == [[6]]
+
+
+def test_an_odd_key_elsewhere_in_a_bucket_fails_no_load(up, store):
+    cluster, (s3, variables) = up(SMALL), store
+    for key in ["raw/data/a.csv", "raw/metadata//x.txt"]:
+        s3.put_object(Bucket="lake", Key=key, Body=b"n\n1\n")
+    cluster.run("load", "t", "s3://lake/raw/data/a.csv", env=variables)
 
 
 @pytest.mark.parametrize("fault", ["cut", "forbidden"])

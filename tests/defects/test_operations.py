@@ -380,7 +380,7 @@ def test_a_load_id_leads_no_loader_to_a_table_that_is_closed_to_them(up):
     assert [it["name"] for it in status(cluster)["tables"] if "payroll" in it["name"]] == ["payroll"]
 
 
-@pytest.mark.parametrize("before", ["", "WITH pay AS (SELECT * FROM pay)"])
+@pytest.mark.parametrize("before", ["", "WITH pay AS (SELECT * FROM pay)", "WITH RECURSIVE pay AS (SELECT * FROM pay)"])
 def test_a_loader_cannot_widen_a_view_while_its_closed_table_is_away(up, before):
     cluster = up("--workers 1")
     for sql in [
@@ -402,15 +402,15 @@ def test_a_loader_cannot_widen_a_view_while_its_closed_table_is_away(up, before)
 def test_a_worker_keeps_a_mirror_of_another_format(up):
     cluster = up("--workers 1")
     cluster.load("t", ids(0, 10))
-    cluster.manage("stop", "worker-0")
-    mirror, aside = (Path(cluster.nodes["worker-0"]["data_dir"], name) for name in ["catalog", "catalog.other-format"])
-    files = [mirror / "lineage", *mirror.glob("entries/*")]
-    records = {file.relative_to(mirror): (99).to_bytes(4, "little") + file.read_bytes()[4:] for file in files}
-    for name, record in records.items():
-        (mirror / name).write_bytes(record)
-    cluster.start("worker-0")
-    cluster.load("t", ids(10, 20))
-    assert {name: (aside / name).read_bytes() for name in records} == records
+    folder, kept = Path(cluster.nodes["worker-0"]["data_dir"]), {}
+    for number, aside in [(99, "catalog.other-format"), (98, "catalog.other-format-later")]:
+        cluster.manage("stop", "worker-0")
+        for file in [folder / "catalog/lineage", *folder.glob("catalog/entries/*")]:
+            file.write_bytes(record := number.to_bytes(4, "little") + file.read_bytes()[4:])
+            kept[folder / aside / file.relative_to(folder / "catalog")] = record
+        cluster.start("worker-0")
+        cluster.load("t", ids(10, 20))
+        assert {file: file.read_bytes() for file in kept} == kept
 
 
 def test_a_table_whose_key_has_a_very_long_name_is_restored(up):

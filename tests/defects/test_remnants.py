@@ -236,7 +236,7 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     expect(rows == [[1]], rows)
 
 
-@pytest.mark.parametrize("has_table", [True, False])
+@pytest.mark.parametrize("has_table", [True, pytest.param(False, marks=pytest.mark.xfail(raises=StillOpen))])
 def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     """One that replaces it has none of its files."""
     cluster = up("--workers 2")
@@ -411,6 +411,8 @@ def test_a_publication_that_began_before_a_view_was_made_does_not_widen_it(up):
 def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     cluster = up("--workers 1")
     asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, asked), list))
     cluster.sql("SELECT 4242")
     cluster.manage("stop", "worker-0"), cluster.manage("stop", "coordinator-0")
     shutil.rmtree(Path(cluster.nodes["coordinator-0"]["data_dir"]) / "history")

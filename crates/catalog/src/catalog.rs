@@ -161,9 +161,10 @@ impl Catalog {
         };
         // A cut that heals at the last moment leaves no time to make up for the lapse.
         let until_too_late = async {
-            sleep(HURRY.1).await;
+            let first = HURRY.0.saturating_sub(HURRY.1);
+            sleep(first).await;
             let (is_in_sight, ()) =
-                tokio::join!(self.log.is_in_sight(HURRY.1), sleep(LAPSE.saturating_sub(HURRY.1)));
+                tokio::join!(self.log.is_in_sight(HURRY.1), sleep(LAPSE.saturating_sub(first)));
             if is_in_sight {
                 std::future::pending::<()>().await;
             }

@@ -185,8 +185,10 @@ impl Mirror {
                 self.read_whole().await
             }
             Err(error) if error.code == "format_mismatch" => {
-                let aside = self.dir.with_extension("other-format");
-                _ = fs::remove_dir_all(&aside);
+                let mut aside = self.dir.with_extension("other-format");
+                while aside.exists() {
+                    aside.as_mut_os_string().push("-later");
+                }
                 fs::rename(&self.dir, aside)?;
                 self.read_whole().await
             }

@@ -54,12 +54,14 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         loaded.push(files.load(client).await?);
     }
     if files.iter().any(|it| !it.is_called_by_stem()) {
+        let bare = sql.to_lowercase().replace(|it: char| it.is_whitespace() || "\"`".contains(it), "");
+        let structs_of = |schema| structs_named(schema, &bare);
         for table in &loaded {
-            names.extend(client.schema(table).await?.iter().flat_map(structs_of));
+            names.extend(client.schema(table).await?.into_iter().flat_map(structs_of));
         }
         // Some of these names are no table's.
         for table in &found.tables {
-            names.extend(client.schema(table).await.iter().flatten().flat_map(structs_of));
+            names.extend(client.schema(table).await.into_iter().flatten().flat_map(structs_of));
         }
     }
     let mut tables = Vec::new();
@@ -73,8 +75,14 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     Ok(spliced(sql, tables))
 }
 
-fn structs_of(schema: &SchemaRef) -> impl Iterator<Item = String> {
-    schema.fields().iter().filter_map(|field| Some(field.name().split_once('.')?.0.to_lowercase()))
+/// Those of which a query may name a field. It is in small letters, with no spaces or quotes.
+fn structs_named(schema: SchemaRef, bare: &str) -> Vec<String> {
+    let named = |column: String| {
+        let (outer, rest) = column.split_once('.')?;
+        let inner = rest.split(['.', ' ', '"']).next()?;
+        [inner, "*"].iter().any(|it| bare.contains(&format!("{outer}.{it}"))).then(|| outer.into())
+    };
+    schema.fields().iter().filter_map(|field| named(field.name().to_lowercase())).collect()
 }
 
 /// With other text in some places, which do not overlap.

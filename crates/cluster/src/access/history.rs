@@ -211,6 +211,10 @@ impl Coordinator {
     pub async fn hand_over_history(&self) {
         self.history_log.is_stopping.store(true, SeqCst);
         let others = self.others();
+        // A new cluster may be about to be restored into, and would keep a history of its own in place of the backup's.
+        if others.is_empty() && !self.catalog.known().tables.contains_key(QUERY_HISTORY) {
+            return;
+        }
         let handing = async {
             let _loading = self.history_log.loading.lock().await;
             let history = self.history_log.clone();

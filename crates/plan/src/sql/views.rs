@@ -155,9 +155,15 @@ impl ast::Visitor for TableSearch<'_> {
         } else if let Some(with) = &query.with
             && let Some(at) = with.cte_tables.iter().position(|it| normalize(&it.alias.name) == self.name)
         {
-            // The WITH tables up to that one still see the table.
-            for cte in with.cte_tables[..=at].iter().filter(|_| !with.recursive) {
-                cte.query.visit(self)?;
+            // The WITH tables up to that one still see the table, but for the step of a recursion.
+            with.cte_tables[..at].iter().try_for_each(|cte| cte.query.visit(self))?;
+            match (&with.cte_tables[at].query, &*with.cte_tables[at].query.body) {
+                (own, ast::SetExpr::SetOperation { op: ast::SetOperator::Union, left, .. })
+                    if with.recursive && own.with.is_none() =>
+                {
+                    left.visit(self)?
+                }
+                (own, _) => own.visit(self)?,
             }
             self.hiding = 1;
         }
