@@ -136,6 +136,20 @@ def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_spares_the_next_stat
         assert b"C57014" not in wire.receive(b"E", b"C")
 
 
+def test_a_cancel_outlasts_a_pause_of_the_coordinator_that_passes_it_on(up):
+    cluster = up("--workers 1 --coordinators 2")
+    wire = Wire(cluster)
+    wire.send(b"Q", ENDLESS.encode() + b"\0")
+    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
+    cluster.pause("coordinator-0")
+    wire.cancel()
+    cluster.pause("coordinator-1")
+    cluster.resume("coordinator-0")
+    time.sleep(3)
+    cluster.resume("coordinator-1")
+    assert b"C57014" in wire.receive(b"E")
+
+
 @pytest.mark.parametrize("seconds", [0, 8])
 def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_ends_its_own_statement(up, seconds):
     cluster = up("--workers 1 --coordinators 2")

@@ -912,6 +912,19 @@ def test_strangers_with_trailers_cannot_take_a_coordinators_memory(up, clients, 
     assert peak_mib(cluster) < 512
 
 
+def test_a_stranger_who_begins_a_push_promise_is_put_out(up):
+    """Its headers would be kept until they end."""
+    cluster = up(SMALL)
+    request, promise = b"\0\0\6\1\4\0\0\0\1\x82\x86\x84\1\1x", b"\0\0\5\5\0\0\0\0\1\0\0\0\2\x82"
+    with contextlib.ExitStack() as held:
+        [client] = connections(cluster, held, 1)
+        client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0" + request + promise)
+        client.settimeout(4)
+        with contextlib.suppress(ConnectionResetError):
+            while client.recv(65536):
+                pass
+
+
 @pytest.mark.apart
 def test_S37_a_revoked_token_does_not_keep_its_places_by_never_being_idle(up):
     cluster = up(ONE)

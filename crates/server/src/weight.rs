@@ -79,6 +79,7 @@ impl Frames {
     fn weigh_frame(&mut self, kind: u8, flags: u8, stream: u32, visitor: &Visitor) {
         const DATA: u8 = 0;
         const HEADERS: u8 = 1;
+        const PUSH_PROMISE: u8 = 5;
         const CONTINUATION: u8 = 9;
         const END_HEADERS: u8 = 4;
         match kind {
@@ -87,6 +88,8 @@ impl Frames {
                 self.is_in_trailers = stream <= self.last_stream;
                 self.last_stream = self.last_stream.max(stream);
             }
+            // No client may send one, but its headers are kept before it is refused.
+            PUSH_PROMISE => return visitor.evicted.cancel(),
             CONTINUATION => {}
             _ => return,
         }

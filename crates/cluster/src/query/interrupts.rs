@@ -135,13 +135,19 @@ impl Coordinator {
 
 /// Fails if the connection is not that coordinator's.
 async fn pass_on(peers: &Peers, other: &str, key: &Interrupt, held_until: Instant) -> Result<()> {
-    let found = call_once_it_answers(peers, other, &FindExchange(key.clone())).await?;
-    let (number, age) =
-        found.ok_or_else(|| Error::user("unknown_connection", "it is another's, or closed"))?;
-    if age >= held_until.elapsed() {
-        call_once_it_answers(peers, other, &EndExchange(key.clone(), number)).await?;
+    loop {
+        let asked = Instant::now();
+        let found = call_once_it_answers(peers, other, &FindExchange(key.clone())).await?;
+        let (number, age) =
+            found.ok_or_else(|| Error::user("unknown_connection", "it is another's, or closed"))?;
+        if age >= held_until.elapsed() {
+            return call_once_it_answers(peers, other, &EndExchange(key.clone(), number)).await.map(drop);
+        }
+        // An answer that was long on its way makes the exchange seem younger than it is.
+        if asked.elapsed() < ASK_AGAIN_AFTER {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 async fn call_once_it_answers<R: Request>(peers: &Peers, other: &str, request: &R) -> Result<R::Reply> {
