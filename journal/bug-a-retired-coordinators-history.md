@@ -28,5 +28,5 @@ Another, who did not write the load at a first stop, stopped new clusters of one
 `query_history`, so a full restore leaves out the backup's, and says so. A stop after the workers' takes 5 s. The changed test only lost its mark as expected to fail, and fails on the build
 before.
 
-An only coordinator was also made to load its rows before `query_history` exists. That worked, but a new cluster that had been stopped once then kept its own history in a restore, and left out the backup's.
-That is worse, so it was undone, and that case of `test_an_only_coordinator_*` is expected to fail.
+A coordinator was also made to load its rows before `query_history` exists. That worked, but a new cluster that had been stopped once then kept its own history in a restore, and left out the backup's.
+That is worse, and two tests of the cluster failed by it too. So it was undone, and that case of `test_an_only_coordinator_*` is expected to fail.

@@ -211,8 +211,9 @@ impl Coordinator {
     pub async fn hand_over_history(&self) {
         self.history_log.is_stopping.store(true, SeqCst);
         let others = self.others();
-        // A new cluster may be about to be restored into, and would keep a history of its own in place of the backup's.
-        if others.is_empty() && !self.catalog.known().tables.contains_key(QUERY_HISTORY) {
+        // A stop must not make it: a new cluster that is then restored into would keep it in place of the backup's.
+        let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
+        if others.is_empty() && !has_table {
             return;
         }
         let handing = async {
@@ -228,6 +229,9 @@ impl Coordinator {
                     None => false,
                 };
                 if !is_taken {
+                    if is_small && !has_table {
+                        return Err(Error::transient("unreachable", "no other coordinator is serving"));
+                    }
                     self.load_history_file(&path).await?;
                 }
                 fs::remove_file(path)?;
