@@ -10,6 +10,13 @@ The figures say how many times less CPU than DuckDB's exact answer takes. The ra
 | To a usable answer | 5.6 (5.4 to 5.7) | 5.3 (5.1 to 5.5) |
 | To the exact answer | 2.24 | 2.15 |
 
+The same again, with events by their own key, from `255d56e` to `f2bff51`, which has all but the last few fixes. The ranges overlap again.
+
+| | `255d56e` | `f2bff51` |
+|---|---|---|
+| To a usable answer | 5.5 (5.5 to 5.5) | 5.5 (5.5 to 5.7) |
+| To the exact answer | 2.17 (2.00 to 2.23) | 2.07 (2.03 to 2.10) |
+
 Timed roughly, on a busy machine: exact-only queries take 17% to 45% more CPU, and one that uses a windowed CTE twice took 9 times as much.
 
 **Not measured.** The p99 of 200 analysts, anything at 400 million events or more, and the loss of the sample order that queries shared.
@@ -54,3 +61,7 @@ The checksums on spills and large answers were not timed.
 - An exact-only query that has been among more than eight long ones keeps the lowest priority, and is up to seven times slower on cores that something else fills.
 - After a shutdown of over an hour, rows expire later by as long, until the nodes have run for a day.
 - Some input that was guessed at is refused: a file whose delimiter only its values suggest, a retention with no unit, and some divisors in SQLAlchemy.
+- A query whose replies do not fit a coordinator's memory goes on without estimates. So does an aggregation that would copy a subquery which cannot be repeated.
+- A RANGE of months over timestamps is worked out about four times, and `ILIKE` lowers both of its sides. Neither was timed.
+- A PostgreSQL cancel is not passed between this release and an earlier one, and some rare forms of `SET` that were ignored are refused.
+- Amounts such as `007.50` need `--type`. A load makes more listings of its store, and one that fails now fails the load.
