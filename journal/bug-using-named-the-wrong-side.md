@@ -30,3 +30,5 @@ After that: it is refused, as it is without parentheses.
 
 A second engineer, who did not write it, found that a semi or an anti join by `USING` still took the left side's key: `t SEMI JOIN (z RIGHT JOIN u USING (id)) USING (id)` counted 20
 rows for 60. And `(t JOIN z USING (id)) RIGHT JOIN u USING (id)`, which had been answered rightly, was newly refused, with three like it.
+
+After that: [both are mended](bug-using-in-a-semi-join.md).

@@ -99,3 +99,14 @@ def test_the_estimates_of_a_nested_query_have_one_zero(up):
         assert estimates, sql
         totals = [float(total["value"]) for key, total in estimates[-1] if key == 0]
         assert totals == pytest.approx([float(total) for total in wanted], rel=0.2), sql
+
+
+def test_asinh_and_acosh_of_the_largest_doubles_are_finite(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT * FROM (VALUES (1.7e308), (-1e308), (1e300), (2e0), (0e0), (NULL)) v(x)")
+    check_both_paths(
+        cluster,
+        "SELECT asinh(1e308), acosh(1e308), asinh(2), acosh(2.5), asinh(2::FLOAT), asinh(NULL)",
+        "SELECT asinh(x) FROM t",
+        "SELECT SUM(asinh(x)), SUM(acosh(x)), SUM(asinh(1)) FROM t WHERE x >= 1",
+    )

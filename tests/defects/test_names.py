@@ -207,3 +207,36 @@ def test_a_join_in_parentheses_is_not_joined_on_by_the_left_sides_key(staff):
         for joined in [f"emp JOIN {inner} USING (id)", f"{inner} JOIN emp USING (id)", f"emp NATURAL JOIN {inner}"]:
             assert_refused(staff, f"SELECT COUNT(*) FROM {joined}")
         check_both_paths(staff, f"SELECT COUNT(*) FROM emp JOIN {inner} ON emp.id = active.id")
+
+
+def test_a_right_or_full_join_by_using_may_have_another_inside_or_beside_it(staff):
+    for inner in ["(emp JOIN paid USING (id))", "(emp LEFT JOIN paid USING (id))"]:
+        for joined in [f"{inner} RIGHT JOIN active", f"{inner} FULL JOIN active", f"active RIGHT JOIN {inner}"]:
+            check_both_paths(staff, f"SELECT COUNT(*), COUNT(pay), COUNT(active.id) FROM {joined} USING (id)")
+    check_both_paths(staff, "SELECT COUNT(*) FROM paid FULL JOIN active USING (id), emp JOIN active b USING (id)")
+
+
+def test_a_semi_or_an_anti_join_by_using_is_checked_as_any_other(staff):
+    inner = "(paid RIGHT JOIN active USING (id))"
+    for kind in ["SEMI", "ANTI"]:
+        for joined in [f"emp {kind} JOIN {inner}", f"{inner} {kind} JOIN emp", f"emp {kind} JOIN ({inner} CROSS JOIN (SELECT 1) o)"]:
+            assert_refused(staff, f"SELECT COUNT(*) FROM {joined} USING (id)")
+        some, pairs = f"SELECT id FROM emp {kind} JOIN paid USING (id)", "SELECT * FROM emp JOIN paid ON emp.boss = paid.id"
+        check_both_paths(
+            staff,
+            f"SELECT * FROM emp {kind} JOIN active USING (id)",
+            f"{pairs} WHERE emp.id IN ({some})",
+            f"WITH c AS ({some}) {pairs} JOIN c ON c.id = emp.id",
+        )
+
+
+def test_a_cast_does_not_hide_a_key_that_looks_like_an_order_by(staff):
+    for key, order in [
+        ("CAST(boss * (id - 40) AS BIGINT)", "(boss * id - 40)::BIGINT"),
+        ("CAST(boss * (id - 40) AS INT)", "boss * id - 40"),
+        ("boss * (id - 40)", "boss::INT * id - 40"),
+        ("CAST(boss * (id - 40) AS INT)", "(boss * (id - 40))::INT"),
+    ]:
+        sql = f"SELECT id, boss, {key} FROM emp GROUP BY 1, 2, 3 ORDER BY {order}, 1"
+        staff.check(sql, ordered=True)
+        staff.check(sql, ordered=True, without=["estimates"])

@@ -458,3 +458,20 @@ def test_a_range_of_months_over_timestamps_is_right_at_the_end_of_a_month(up):
             cluster.check(f"SELECT id, COUNT(*) OVER w, SUM(id) OVER w, MIN(id) OVER w FROM t WINDOW w AS (ORDER BY {order} RANGE BETWEEN {frame})")
     rolling = "SUM(SUM(id)) OVER (ORDER BY date_trunc('month', ts) RANGE INTERVAL '2 months' PRECEDING)"
     on_both_paths(cluster, f"SELECT date_trunc('month', ts), {rolling} FROM t GROUP BY 1")
+
+
+def test_a_range_whose_ends_cross_in_some_months_is_empty_there(up):
+    cluster = up(FLAGS)
+    times = "if(i % 97 > 0, TIMESTAMP '2023-01-01' + to_hours(i::INT * 7), NULL)"
+    cluster.load("t", f"SELECT i AS id, {times} AS ts, ts::DATE AS day FROM range(3000) r(i)")
+    for frame in [
+        "INTERVAL 30 DAY FOLLOWING AND INTERVAL 1 MONTH FOLLOWING",
+        "INTERVAL 1 MONTH PRECEDING AND INTERVAL 30 DAY PRECEDING",
+        "INTERVAL 3 MONTH PRECEDING AND INTERVAL 90 DAY PRECEDING",
+    ]:
+        calls = "COUNT(*) OVER w, SUM(id) OVER w, MIN(id) OVER w, AVG(id) OVER w, BIT_XOR(id) OVER w"
+        for order in ["ts", "ts DESC", "day", "day DESC"]:
+            cluster.check(f"SELECT id, {calls} FROM t WINDOW w AS (ORDER BY {order} RANGE BETWEEN {frame})")
+        on_both_paths(cluster, f"SELECT day, SUM(SUM(id)) OVER (ORDER BY day RANGE BETWEEN {frame}) FROM t GROUP BY 1")
+    never = "INTERVAL 60 DAY FOLLOWING AND INTERVAL 1 MONTH FOLLOWING"
+    assert rows_or_refusal(cluster, f"SELECT COUNT(*) OVER (ORDER BY day RANGE BETWEEN {never}) FROM t") is None

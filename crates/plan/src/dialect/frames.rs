@@ -6,7 +6,7 @@ use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use chrono::{Months, NaiveDate};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{Sort, WindowFunction};
 use datafusion::logical_expr::utils::conjunction;
@@ -20,6 +20,9 @@ use super::type_of;
 
 /// More would leave the calendar.
 const MOST_MONTHS: u32 = 12 * 250_000;
+/// No row has one so many rows before it.
+const BEYOND_ALL_ROWS: u64 = 1 << 48;
+const NANOSECONDS_IN_A_DAY: i128 = 86_400_000_000_000;
 
 pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|step| {
@@ -56,7 +59,13 @@ impl Calls {
         let key = &call.params.order_by[0].expr;
         let moved = |months, days| key.clone() + lit(ScalarValue::new_interval_mdn(months, days, 0));
         let mut branches: Vec<(Box<Expr>, Box<Expr>)> = Vec::new();
-        for days in days_in(months) {
+        let frame = &call.params.window_frame;
+        let (empty, sound): (Vec<_>, Vec<_>) =
+            days_in(months).into_iter().partition(|days| is_inverted(frame, *days));
+        if sound.is_empty() {
+            return plan_err!("this RANGE starts after it ends");
+        }
+        for days in empty.into_iter().chain(sound) {
             let (mut by_days, mut tests) = (call.clone(), Vec::new());
             let WindowFrame { start_bound, end_bound, .. } = &mut by_days.params.window_frame;
             for (bound, months, days) in izip!([start_bound, end_bound], months, days) {
@@ -68,10 +77,15 @@ impl Calls {
                     tests.push(moved(months, 0).eq(moved(0, days)));
                 }
             }
+            if is_inverted(frame, days) {
+                let nowhere = WindowFrameBound::Preceding(BEYOND_ALL_ROWS.into());
+                by_days.params.window_frame =
+                    WindowFrame::new_bounds(WindowFrameUnits::Rows, nowhere.clone(), nowhere);
+            }
             let value = self.of_no_rows_too(by_days, rows)?;
             branches.push((conjunction(tests).unwrap_or(lit(true)).into(), value.into()));
         }
-        // For a row with no key, any will do.
+        // For a row with no key, any will do that is not empty.
         let last = branches.pop().map(|(_, value)| value);
         Ok(match last {
             Some(only) if branches.is_empty() => *only,
@@ -123,6 +137,7 @@ fn is_unmoved(call: &WindowFunction, rows: &DFSchema) -> Expr {
 }
 
 /// Of a RANGE over timestamps that counts months: how many are added to a row's key for its start, and for its end.
+/// Over dates, or with no months, only if its ends can cross.
 fn months_of(call: &WindowFunction, rows: &DFSchema) -> Option<[i32; 2]> {
     let (frame, [Sort { expr: key, asc, .. }]) = (&call.params.window_frame, &call.params.order_by[..])
     else {
@@ -132,9 +147,31 @@ fn months_of(call: &WindowFunction, rows: &DFSchema) -> Option<[i32; 2]> {
         let months = span_of(bound).map_or(0, |span| span.months);
         if matches!(bound, WindowFrameBound::Following(_)) == *asc { months } else { months.saturating_neg() }
     });
-    let has_some = frame.units == WindowFrameUnits::Range && months != [0, 0];
     let are_near = months.iter().all(|it| it.unsigned_abs() <= MOST_MONTHS);
-    (has_some && are_near && matches!(type_of(key, rows), DataType::Timestamp(..))).then_some(months)
+    if frame.units != WindowFrameUnits::Range || !are_near {
+        return None;
+    }
+    let has_spans = span_of(&frame.start_bound).is_some() && span_of(&frame.end_bound).is_some();
+    let can_cross = || has_spans && days_in(months).into_iter().any(|days| is_inverted(frame, days));
+    match type_of(key, rows) {
+        DataType::Timestamp(..) => months != [0, 0] || can_cross(),
+        DataType::Date32 => can_cross(),
+        _ => false,
+    }
+    .then_some(months)
+}
+
+/// Whether it starts after it ends, if its months come to so many days. DataFusion would count fewer rows than none.
+fn is_inverted(frame: &WindowFrame, days: [i32; 2]) -> bool {
+    let place = |bound: &WindowFrameBound, days: i32| {
+        let span = span_of(bound)?;
+        let days = i128::from(span.days) + i128::from(days.abs() * span.months.signum());
+        let length = days * NANOSECONDS_IN_A_DAY + i128::from(span.nanoseconds);
+        Some(if matches!(bound, WindowFrameBound::Following(_)) { length } else { -length })
+    };
+    place(&frame.start_bound, days[0])
+        .zip(place(&frame.end_bound, days[1]))
+        .is_some_and(|(start, end)| start > end)
 }
 
 fn span_of(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {

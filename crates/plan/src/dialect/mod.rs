@@ -21,6 +21,7 @@ mod coalesce;
 mod covariance;
 mod floats;
 mod frames;
+mod hyperbolic;
 mod infinity;
 mod json;
 mod kernels;
@@ -62,6 +63,7 @@ pub use coalesce::Coalesce;
 use covariance::Covariance;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
+pub use hyperbolic::Hyperbolic;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
@@ -118,6 +120,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Pick::ALL.map(ScalarUDF::from),
         Lengthening::all(),
         Mended::all(),
+        Hyperbolic::all(),
         stepwise::Stepwise::all()
     )
     .collect()

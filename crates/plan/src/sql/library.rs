@@ -27,7 +27,7 @@ use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
 use super::{Reference, capitals};
-use crate::dialect::{self, Coalesce, Dialect, Json, Kernel, Mended, Spelling};
+use crate::dialect::{self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Mended, Spelling};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
     let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
@@ -72,6 +72,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     );
     scalars.push(Arc::new(Coalesce.into()));
     scalars.extend(Mended::all().map(Arc::new));
+    scalars.extend(Hyperbolic::all().map(Arc::new));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.

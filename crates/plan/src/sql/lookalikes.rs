@@ -61,12 +61,14 @@ fn shape(expr: &Expr) -> String {
     spelled(expr, |part| Some(Expr::Nested(std::mem::replace(part, Expr::Identifier(Ident::new(""))).into())))
 }
 
-/// With no parentheses, tables or capitals, and then with what `instead` gives for each part.
+/// With no parentheses, casts, tables or capitals, and then with what `instead` gives for each part.
 fn spelled(expr: &Expr, instead: fn(&mut Expr) -> Option<Expr>) -> String {
     let mut expr = expr.clone();
     _ = visit_expressions_mut(&mut expr, |part| {
         let plain = match part {
-            Expr::Nested(inner) => Some(std::mem::replace(&mut **inner, Expr::Identifier(Ident::new("")))),
+            Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => {
+                Some(std::mem::replace(&mut **inner, Expr::Identifier(Ident::new(""))))
+            }
             Expr::Identifier(name) => Some(Expr::Identifier(Ident::new(&name.value))),
             Expr::CompoundIdentifier(parts) => parts.last().map(|it| Expr::Identifier(Ident::new(&it.value))),
             _ => instead(part),

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Span;
 use itertools::Itertools;
 
-use super::using::{merged_by, name_of};
+use super::using::{joins_by_names, name_of};
 
 /// As in PostgreSQL. They take about half a second.
 const MOST_COLUMNS: usize = 1_664;
@@ -85,7 +85,7 @@ impl Visitor for Stars {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-        self.has_merges |= !merged_by(&select.from).is_empty();
+        self.has_merges |= joins_by_names(&select.from);
         let is_starred =
             |item: &&TableFactor| select.projection.iter().any(|column| stands_for(column, item));
         let starred = select.from.iter().flat_map(items).filter(is_starred).collect_vec();

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::definitions::normalize;
 use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
-use super::using::merged_by;
+use super::using::{Merged, joined_by, merged_by};
 use crate::dialect::{ALL_PLACES, BARE_PLACES, lost_places};
 
 /// Of one query, but not of those inside it.
@@ -28,7 +28,9 @@ pub fn in_query(query: &Query) -> Result<()> {
                 return Err(Error::user("unsupported", format!("{op} ALL is not supported")));
             }
             SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
-            SetExpr::Select(select) if select.from.iter().any(|from| merges_columns(from, select, query)) => {
+            SetExpr::Select(select)
+                if select.from.iter().any(|from| merges_columns(from, &[], select, query)) =>
+            {
                 let advice = "join with ON, and name the column as COALESCE(a.key, b.key)";
                 let message = format!("this join cannot merge the columns that it joins by; {advice}");
                 return Err(Error::user("unsupported", message));
@@ -255,8 +257,8 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
 }
 
 /// The bare name of a USING column is taken for the left side's, even where only the right side has a row. And `*`
-/// takes that of the table whose name sorts first.
-fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool {
+/// takes that of the table whose name sorts first. `around` has what the joins that enclose this one are joined by.
+fn merges_columns(from: &TableWithJoins, around: &[Merged], select: &Select, query: &Query) -> bool {
     let is_named = |column: &Ident| {
         let is_it = |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
         let find = |expr: &Expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
@@ -264,10 +266,8 @@ fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool
     };
     let names_all = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
     // A join outside its parentheses would take the left side's too.
-    let merged = merged_by(&select.from);
-    let is_joined_by = |column: &Ident| {
-        merged.iter().filter(|it| it.as_ref().is_none_or(|it| *it == normalize(column))).count() > 1
-    };
+    let is_joined_by =
+        |column: &Ident| around.iter().any(|it| it.as_ref().is_none_or(|it| *it == normalize(column)));
     let merges = |operator: &JoinOperator| match operator {
         JoinOperator::FullOuter(by) | JoinOperator::Right(by) | JoinOperator::RightOuter(by) => match by {
             JoinConstraint::Using(columns) => {
@@ -284,9 +284,12 @@ fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool
         }
         _ => false,
     };
-    let mut tables = from.joins.iter().map(|join| &join.relation).chain([&from.relation]);
+    let mut tables = from.joins.iter().map(|join| &join.relation).enumerate().chain([(0, &from.relation)]);
     from.joins.iter().any(|join| merges(&join.join_operator))
-        || tables.any(|table| {
-            matches!(table, TableFactor::NestedJoin { table_with_joins: inner, .. } if merges_columns(inner, select, query))
+        || tables.any(|(first, table)| {
+            let TableFactor::NestedJoin { table_with_joins: inner, .. } = table else { return false };
+            let around: Vec<_> =
+                from.joins[first..].iter().flat_map(joined_by).chain(around.to_vec()).collect();
+            merges_columns(inner, &around, select, query)
         })
 }

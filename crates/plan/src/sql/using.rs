@@ -138,12 +138,12 @@ pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>, is_i
     use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
     let mut tables = tables_of(&select.from);
     tables.retain(|(_, by)| !matches!(by, Some(JoinOperator::LeftSemi(_) | JoinOperator::LeftAnti(_))));
-    let names = || tables.iter().filter_map(|(table, _)| name_of(table).map(normalize));
-    if !merged_by(&select.from).is_empty() {
-        merging.extend(names().filter(|_| is_in_expr));
-        return Ok(());
+    let names = tables.iter().filter_map(|(table, _)| name_of(table).map(normalize));
+    let namesakes = names.filter(|name| merging.contains(name)).count();
+    if is_in_expr && joins_by_names(&select.from) {
+        merging.extend(tables_of(&select.from).iter().filter_map(|(table, _)| name_of(table).map(normalize)));
     }
-    if names().filter(|name| merging.contains(name)).count() < 2 {
+    if namesakes < 2 || !merged_by(&select.from).is_empty() {
         return Ok(());
     }
     let all_of = |(table, by): &(&TableFactor, Option<&JoinOperator>)| match by {
@@ -240,29 +240,52 @@ pub fn name_of(table: &TableFactor) -> Option<&Ident> {
 pub type Merged = Option<String>;
 
 pub fn merged_by(from: &[TableWithJoins]) -> Vec<Merged> {
-    use JoinOperator::{FullOuter, Right, RightOuter};
-    let mut merged = Vec::new();
+    joins_of(from).into_iter().filter_map(keeping_both).flat_map(names_in).collect()
+}
+
+/// Those of a semi or an anti join count too, though it merges nothing.
+pub fn joined_by(join: &Join) -> Vec<Merged> {
+    use JoinOperator::{Anti, LeftAnti, LeftSemi, RightAnti, RightSemi, Semi};
+    match &join.join_operator {
+        Semi(by) | LeftSemi(by) | RightSemi(by) | Anti(by) | LeftAnti(by) | RightAnti(by) => names_in(by),
+        _ => keeping_both(join).map(names_in).unwrap_or_default(),
+    }
+}
+
+pub fn joins_by_names(from: &[TableWithJoins]) -> bool {
+    joins_of(from).into_iter().any(|join| !joined_by(join).is_empty())
+}
+
+/// With those in parentheses.
+fn joins_of(from: &[TableWithJoins]) -> Vec<&Join> {
+    let mut all = Vec::new();
     for TableWithJoins { relation, joins } in from {
         for table in joins.iter().map(|join| &join.relation).chain([relation]) {
             if let TableFactor::NestedJoin { table_with_joins, .. } = table {
-                merged.extend(merged_by(std::slice::from_ref(table_with_joins)));
+                all.extend(joins_of(std::slice::from_ref(table_with_joins)));
             }
         }
-        for join in joins {
-            let by = match &join.join_operator {
-                FullOuter(by) | Right(by) | RightOuter(by) => Some(by),
-                _ => keeping_left(join),
-            };
-            match by {
-                Some(JoinConstraint::Using(columns)) => {
-                    merged.extend(columns.iter().map(|name| Some(normalize(name.0.last()?.as_ident()?))))
-                }
-                Some(JoinConstraint::Natural) => merged.push(None),
-                _ => {}
-            }
-        }
+        all.extend(joins);
     }
-    merged
+    all
+}
+
+fn names_in(by: &JoinConstraint) -> Vec<Merged> {
+    match by {
+        JoinConstraint::Using(columns) => {
+            columns.iter().map(|name| Some(normalize(name.0.last()?.as_ident()?))).collect()
+        }
+        JoinConstraint::Natural => vec![None],
+        _ => Vec::new(),
+    }
+}
+
+fn keeping_both(join: &Join) -> Option<&JoinConstraint> {
+    use JoinOperator::{FullOuter, Right, RightOuter};
+    match &join.join_operator {
+        FullOuter(by) | Right(by) | RightOuter(by) => Some(by),
+        _ => keeping_left(join),
+    }
 }
 
 fn keeping_left(join: &Join) -> Option<&JoinConstraint> {

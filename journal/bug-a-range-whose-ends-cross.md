@@ -1,0 +1,15 @@
+# A RANGE whose ends cross counted fewer rows than none
+
+**How it showed.** Over dates, `RANGE BETWEEN INTERVAL 30 DAY FOLLOWING AND INTERVAL 1 MONTH FOLLOWING` counted -3 rows in February, and its mirror image panicked. Over timestamps it was refused.
+
+**Found by.** A tester of [the fix of ranges of months](bug-a-range-of-months-at-a-months-end.md), which had brought that refusal.
+
+**Cause.** DataFusion compares the two offsets part by part, and then takes it that no frame starts after it ends.
+
+**Fix.** Such a call is made for each number of days, over dates too, and has an empty frame where its ends cross (`dialect/frames.rs`). If they always do, it is refused.
+
+**Test.** `test_a_range_whose_ends_cross_*` in `tests/defects/test_plans.py`.
+
+**Cost.** Such a call is computed several times, and keeps all the rows of its partition.
+
+**Who tried to break it.** Nobody yet.
