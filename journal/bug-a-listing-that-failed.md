@@ -17,4 +17,5 @@
 **Who tried to break it.** A second engineer, who did not write it, answered the listings of a log with 400, 401, 403, 404, nothing, and pages that are no listing. No folder or pattern
 loaded a Delta table's files. A file named alone did after 401, 403 and such a page. But a plain file, which loaded before, was refused for good if a `metadata` above it had a key with `//`,
 `/./` or a tab.
-A listing with a key that cannot be named now counts as one that is closed: `test_an_odd_key_elsewhere_*`.
+A listing with a key that cannot be named was then made to count as one that is closed. But such a key in an Iceberg table's `metadata` let its deleted rows load, so that was undone, and
+`test_an_odd_key_elsewhere_*` is expected to fail. The store of `test_a_load_takes_nothing_from_where_*` answered a listing with a CSV file, which now fails the load. It answers with an empty listing instead.

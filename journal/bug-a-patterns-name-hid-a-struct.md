@@ -14,4 +14,4 @@
 
 **Who tried to break it.** A second engineer, who did not write it, ran nine such queries, and got no wrong answer. But five that were answered before are refused until the files get an
 alias, such as `SELECT price.id FROM 'price-1.csv'` where there is a column `price.1`.
-The name is now withheld only if the query's text has one of that struct's fields, or its `*`. The test has that case.
+The name is now withheld only if the query's text has one of that struct's fields, its `*`, or a comment. The test has that case.

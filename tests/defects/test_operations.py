@@ -380,7 +380,12 @@ def test_a_load_id_leads_no_loader_to_a_table_that_is_closed_to_them(up):
     assert [it["name"] for it in status(cluster)["tables"] if "payroll" in it["name"]] == ["payroll"]
 
 
-@pytest.mark.parametrize("before", ["", "WITH pay AS (SELECT * FROM pay)", "WITH RECURSIVE pay AS (SELECT * FROM pay)"])
+@pytest.mark.parametrize("before", [
+    "",
+    "WITH pay AS (SELECT * FROM pay)",
+    "WITH RECURSIVE pay AS (SELECT * FROM pay)",
+    "WITH RECURSIVE pay AS (SELECT dept FROM shared UNION SELECT 'r' ORDER BY dept = (SELECT MAX(dept) FROM pay) DESC, dept LIMIT 1)",
+])
 def test_a_loader_cannot_widen_a_view_while_its_closed_table_is_away(up, before):
     cluster = up("--workers 1")
     for sql in [

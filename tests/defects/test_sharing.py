@@ -627,6 +627,7 @@ def test_a_load_takes_nothing_from_where_a_store_redirects_it(up):
         def do_GET(self):
             is_sent_on = self.command == "GET" and "bounce" in self.path
             body = b"note\nprivate\n" if "private" in self.path else b"note\nopen 77\n"
+            body = b"<ListBucketResult/>" if "list-type" in self.path else body
             self.send_response(307 if is_sent_on else 200)
             headers = {"Location": "/lake/private.csv", "Content-Length": len(body), "ETag": '"1"'}
             headers["Last-Modified"] = "Tue, 01 Dec 2026 00:00:00 GMT"

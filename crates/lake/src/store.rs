@@ -221,10 +221,9 @@ pub(crate) fn failure(error: object_store::Error) -> Error {
 
 /// For a look at what need not be there, and may be closed to the user. Only a store that failed leaves the question open.
 pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
-    // The stores' client has no kind of error for a listing that is refused, or that has a key which it cannot name.
-    let is_refusal = |error: &Error| {
-        ["403 Forbidden", "401 Unauthorized", "with invalid path"].iter().any(|it| error.message.contains(it))
-    };
+    // The stores' client has no kind of error for a listing that is refused.
+    let is_refusal =
+        |error: &Error| ["403 Forbidden", "401 Unauthorized"].iter().any(|it| error.message.contains(it));
     match outcome {
         Err(error) if error.code == "store_unreachable" && !is_refusal(&error) => Err(error),
         outcome => Ok(outcome.ok()),

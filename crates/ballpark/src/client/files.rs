@@ -54,7 +54,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         loaded.push(files.load(client).await?);
     }
     if files.iter().any(|it| !it.is_called_by_stem()) {
-        let bare = sql.to_lowercase().replace(|it: char| it.is_whitespace() || "\"`".contains(it), "");
+        let bare = numbered.to_lowercase().replace(|it: char| it.is_whitespace() || "\"`".contains(it), "");
         let structs_of = |schema| structs_named(schema, &bare);
         for table in &loaded {
             names.extend(client.schema(table).await?.into_iter().flat_map(structs_of));
@@ -80,7 +80,9 @@ fn structs_named(schema: SchemaRef, bare: &str) -> Vec<String> {
     let named = |column: String| {
         let (outer, rest) = column.split_once('.')?;
         let inner = rest.split(['.', ' ', '"']).next()?;
-        [inner, "*"].iter().any(|it| bare.contains(&format!("{outer}.{it}"))).then(|| outer.into())
+        // A comment may stand between the two.
+        let signs = [&format!("{outer}.{inner}"), &format!("{outer}.*"), "/*", "--"];
+        signs.iter().any(|it| bare.contains(it)).then(|| outer.into())
     };
     schema.fields().iter().filter_map(|field| named(field.name().to_lowercase())).collect()
 }

@@ -330,7 +330,8 @@ async fn a_client_is_refused_in_time_though_a_cut_heals_at_the_last_moment() {
     let catalog = Catalog::over(Box::new(Healing(looks.clone())));
     catalog.standing().watch();
     assert_eq!(catalog.latest_in_a_hurry(false).await.unwrap_err().code, "catalog_unavailable");
-    assert!(looks.load(Ordering::Relaxed) > 1, "no look found them");
+    // A later look found them. A third falls due with the refusal, and a wait for them would have made more.
+    assert!((2..=3).contains(&looks.load(Ordering::Relaxed)));
 }
 
 /// Loses, in turn, a request and a reply.

@@ -159,7 +159,10 @@ impl ast::Visitor for TableSearch<'_> {
             with.cte_tables[..at].iter().try_for_each(|cte| cte.query.visit(self))?;
             match (&with.cte_tables[at].query, &*with.cte_tables[at].query.body) {
                 (own, ast::SetExpr::SetOperation { op: ast::SetOperator::Union, left, .. })
-                    if with.recursive && own.with.is_none() =>
+                    if with.recursive
+                        && own.with.is_none()
+                        && own.order_by.is_none()
+                        && own.limit_clause.is_none() =>
                 {
                     left.visit(self)?
                 }
