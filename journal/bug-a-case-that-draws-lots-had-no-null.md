@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared seven such queries with DuckDB and the build before: as a key, a filter, under and over a sum, and with a branch that is never taken. All agreed.

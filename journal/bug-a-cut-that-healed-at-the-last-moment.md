@@ -18,3 +18,5 @@ Its neighbours had theirs 0.1 s after that. One deadline for all was not tried, 
 **Who tried to break it.** A second engineer, who did not write it, made 38 cuts of 0.3 to 1.6 s under 760 queries. Cuts of up to 0.6 s refused none, and most longer ones one or two more of
 20 than before. But six queries, asked half a second into a cut of 1.3 to 1.4 s on busy cores, still waited 1.51 to 1.52 s.
 That look was from 0.5 s to 1 s then, as it was for the 280 queries above, and has been moved 0.3 s earlier.
+
+A second engineer, who did not write it, found by reading that the test had then lost its bound on the number of looks, and so would pass a refusal that came late. It has one again. The earlier look was not tried on real nodes by that engineer.

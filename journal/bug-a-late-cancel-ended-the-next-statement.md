@@ -16,3 +16,5 @@ A statement that the paused coordinator had not yet read is spared too.
 
 **Who tried to break it.** A second engineer, who did not write it, cancelled with a wrong secret, 400 times just before a statement, with the connection's coordinator paused for up to 7 s, with a third paused or dead, and after 1,200 strangers' cancels. No wrong statement ended. A cancel was lost in two cases. One is new: the coordinator that passes it on is paused too, while the first answer waits for it. In the other, a dead coordinator let strangers' cancels keep all 256 places, and the connection's own was then paused.
 An answer that was long on its way is now asked for again: `test_a_cancel_outlasts_a_pause_*`.
+
+A second engineer, who did not write it, paused the coordinator that passes it on for 0.15, 1 and 6 s. Each cancel ended its statement, and a statement that began during such a pause was spared.

@@ -19,3 +19,5 @@ loaded a Delta table's files. A file named alone did after 401, 403 and such a p
 `/./` or a tab.
 A listing with a key that cannot be named was then made to count as one that is closed. But such a key in an Iceberg table's `metadata` let its deleted rows load, so that was undone, and
 `test_an_odd_key_elsewhere_*` is expected to fail. The store of `test_a_load_takes_nothing_from_where_*` answered a listing with a CSV file, which now fails the load. It answers with an empty listing instead.
+
+A second engineer, who did not write it, had found that, with six odd keys in and beside an Iceberg and a Delta table. Two of them let deleted rows load. The same engineer read the changed test, whose checks are as they were.

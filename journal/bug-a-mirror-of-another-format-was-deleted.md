@@ -15,3 +15,5 @@
 **Who tried to break it.** A second engineer, who did not write it, changed the number in all records and in one. The worker started and took loads each time. But a second mismatch deleted
 the mirror that the first had kept aside.
 A second one now goes beside the first, as the test shows.
+
+A second engineer, who did not write it, made three mismatches in a row. All three mirrors were kept, and the worker took loads.

@@ -15,3 +15,6 @@
 **Who tried to break it.** A second engineer, who did not write it, sent about 130 statements of these kinds, some with another after them, to this build and the one before. No change was dropped after any of them. `SET ROLE` or `SET NAMES` with no value takes a `COMMIT` after it for one. Some valid forms are now refused, such as `SET CONSTRAINTS a, b IMMEDIATE`, `SET x FROM CURRENT` and `RESET TRANSACTION ISOLATION LEVEL`.
 
 The same tester found that `BEGIN READ ONLY` was accepted, and then wrote. It now refuses each change: `test_a_read_only_transaction_changes_nothing`.
+
+A second engineer, who did not write it, sent some 45 statements and sequences in such a transaction, with comments, savepoints, chains and after errors. None wrote, and reads went on. But `SET TRANSACTION READ WRITE`
+does not lift it, so a `CREATE` after that, which ran before, is refused. `test_a_table_is_made_where_*` in `tests/defects/test_remnants.py` is expected to fail.

@@ -13,4 +13,5 @@ around a part of the total. The exact answer had one.
 
 **Cost.** The outer query copies its keys of floats in each round.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran eight nested queries over doubles, floats and NaNs of both signs, with rollups, ranks, ranges and filters. Six had estimates, and the last of those was within 15% of
+DuckDB's answer. All eight ended exactly right.

@@ -15,3 +15,5 @@
 **Who tried to break it.** A second engineer, who did not write it, ran nine such queries, and got no wrong answer. But five that were answered before are refused until the files get an
 alias, such as `SELECT price.id FROM 'price-1.csv'` where there is a column `price.1`.
 The name is now withheld only if the query's text has one of that struct's fields, its `*`, or a comment. The test has that case.
+
+A second engineer, who did not write it, ran 14 such queries, with quotes, capitals and spaces. With a comment between a struct and its field, two took the file's column, which the build before had not. That is why a comment counts.

@@ -18,7 +18,9 @@
 `= ALL` and `NOT IN` still had draws of their own.
 
 After that: such a subquery is labelled as it is copied (`keep_draw`), and the two readings of `ALL` and `ANY` count as two uses. `test_a_subquery_that_draws_lots_*` in
-`tests/defects/test_functions.py` shows it. Nobody has tried to break that yet.
+`tests/defects/test_functions.py` shows it.
+
+A second engineer, who did not write it, ran ten such queries 16 times each, in a view, a `HAVING`, an `ON` and another subquery. Each was drawn once, and two that were written alike were drawn apart. Of 15 more, none had become wrong or refused.
 
 Another, who did not write it, tried the first fix only. Ten random subqueries under split aggregations were each drawn once, and 28 steady ones equalled DuckDB. Of 13 recursive CTEs,
 one differed, as before the fix: `(SELECT random())` in the step is drawn once, and by DuckDB in every turn. Six queries had lost their estimates, as the cost says.

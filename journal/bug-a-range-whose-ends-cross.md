@@ -12,4 +12,5 @@
 
 **Cost.** Such a call is computed several times, and keeps all the rows of its partition.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared 15 frames with DuckDB and the build before, over timestamps, dates and groups. None was wrong. Two that always start after they end, such as 30 hours to 1 day `FOLLOWING`,
+had been answered as DuckDB answers them, and are now refused. `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.

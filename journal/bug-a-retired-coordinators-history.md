@@ -30,3 +30,5 @@ before.
 
 A coordinator was also made to load its rows before `query_history` exists. That worked, but a new cluster that had been stopped once then kept its own history in a restore, and left out the backup's.
 That is worse, and two tests of the cluster failed by it too. So it was undone, and that case of `test_an_only_coordinator_*` is expected to fail.
+
+A second engineer, who did not write it, queried and stopped new clusters of one, two and three coordinators, and then restored into them. Each had the backup's history.

@@ -12,4 +12,5 @@
 
 **Cost.** In such a query the sum has [the limits of an interval](../docs/sql.md#differences-from-duckdb): it cannot be a key, nor under `MAX` if it has over 24 hours.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared 18 queries with DuckDB and the build before. None was wrong. But five that were right are now refused, as the cost says: `MAX`, `GREATEST` and
+`COUNT(DISTINCT ..)` of such a sum, also where the `EXTRACT` is of another span. No fix was tried. `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.

@@ -15,3 +15,6 @@
 **Who tried to break it.** A second engineer, who did not write it, tried such tables with a schema, in quotes and in capitals. None was taken for empty. While a user's table has the name of a catalog that is not there, such as `pg_description`, a query of that catalog by its bare name is now refused.
 
 The same tester found that `CREATE TABLE version (..)` was taken for a call of `version()`, and refused. A name after `TABLE` or `INTO` no longer is: `test_a_table_may_be_named_like_a_function`.
+
+A second engineer, who did not write it, found that quotes, `IF NOT EXISTS` and a view hold. `public.version (..)`, `WITH version(a)` and `AS version(a)` are still refused.
+`test_a_table_is_made_where_*` in `tests/defects/test_remnants.py` is expected to fail.

@@ -15,3 +15,6 @@
 **Who tried to break it.** A second engineer, who did not write it, named the table in 12 ways, and dropped or renamed it. Nine held, and five harmless views kept no loader out. But in all
 three with `WITH RECURSIVE`, where a WITH table has the table's name, the loader still widened the view.
 That is mended: under `RECURSIVE` only the step of the recursion sees the WITH table. The test has that case.
+
+A second engineer, who did not write it, tried 15 forms of `WITH RECURSIVE`. A loader still widened a view that read the table only in the `ORDER BY` of a union, and was let past one that read it in the `LIMIT`. Such a union is now
+searched whole, and the test has the first case.

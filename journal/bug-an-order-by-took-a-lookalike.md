@@ -16,4 +16,6 @@ the subquery was taken for the group's own aggregate.
 **Who tried to break it.** A second engineer, who did not write it, compared some 60 such orders with DuckDB and with the build before. None had become wrong or refused. One was wrong
 in both: `ORDER BY (y * g - 3)::BIGINT` beside the key `CAST(y * (g - 3) AS BIGINT)`.
 
-After that: casts are left out of the comparison. `test_a_cast_does_not_hide_*` shows it. Nobody has tried to break that yet.
+After that: casts are left out of the comparison. `test_a_cast_does_not_hide_*` shows it.
+
+A second engineer, who did not write it, compared 15 orders with casts in the key, in the order or in both, under `DISTINCT` and `ROLLUP` too. None was wrong, and none had become refused.

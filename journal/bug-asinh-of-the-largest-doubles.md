@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over the values of those two functions.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried infinities, NaN, a negative zero, floats, decimals, sums and no rows. None differed from DuckDB.

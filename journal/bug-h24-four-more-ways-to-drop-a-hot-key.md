@@ -34,4 +34,8 @@ After that: whether a left join could pair too many is judged through unions, wi
 A second engineer, who did not write it, had no end in 10 s with a left join to `SELECT DISTINCT id, k`, and to `id % 2 * id`, which makes a hot key of a column that has none.
 
 After that: the keys of a grouping are followed too, and beside a key that is likely to be hot, a computed one is taken to be the same in every row, unless it is only shifted. Such a join stays where
-it was written, even if moving it would have paid. `test_a_left_join_is_not_moved_*` shows it. Nobody has tried to break that yet.
+it was written, even if moving it would have paid. `test_a_left_join_is_not_moved_*` shows it.
+
+A second engineer, who did not write it, found that this costs more than it seems to. A left join on `coalesce(id, -5)` or `abs(id)`, which drops a key that is hot on both sides of the join below it, took
+0.3 s before and now has no end (8 and 25 s were waited). A left join to `SELECT id, MAX(k) AS k .. GROUP BY id` has no end in 8 s in either build. Keys that are constant, shifted, grouped or made by a `CASE` held.
+`test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` is expected to fail for both.

@@ -12,4 +12,5 @@
 
 **Cost.** `LOWER` looks at each text once more, and `ILIKE` copies it. Neither was timed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared 17 queries with DuckDB and the build before, with patterns from a column and a subquery, odd capitals, and places from a column. None had become wrong or
+refused. Four differ in both builds, since a backslash escapes here, as the guide says.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a `CASE` computes the first argument twice. So if that calls `random()`, or has over 1,000 parts, the query is refused until one of the two is cast.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 35 queries with DuckDB and the build before: in keys, rollups, joins, windows, correlated subqueries and a recursion. None was wrong. Nine nested calls, and a random
+first argument, were right before and are now refused, as the cost says. No fix was tried. `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.

@@ -14,3 +14,5 @@
 
 **Who tried to break it.** A second engineer, who did not write it, sent trailers of 64 bytes, trailers in continuations and with the reserved bit set, unfinished headers, and floods of empty and one-byte frames of data. A coordinator of 512 MiB peaked at 409. But 4,000 unfinished `PUSH_PROMISE` frames, which this fix does not weigh, took it to 535, as they did before, and to 580 beside short trailers.
 A stranger who sends such a frame now loses the connection: `test_a_stranger_who_begins_a_push_promise_*`.
+
+A second engineer, who did not write it, sent one as the first frame, byte by byte, padded, and with only its head. Each lost the connection.

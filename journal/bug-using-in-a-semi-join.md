@@ -13,4 +13,5 @@ And `(t JOIN z USING (id)) RIGHT JOIN u USING (id)`, once answered rightly, was 
 
 **Cost.** A `*` with `EXCLUDE` is refused if a subquery in its conditions has such a join of the same tables, as it is for other joins.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, compared some 240 queries with DuckDB and the build before: each pair of six kinds of join, nested three ways, and stars beside subqueries. None was wrong, and none that was right had become
+refused. Over half are refused, among them a semi or an anti join by `USING` in parentheses.

@@ -14,9 +14,10 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import Refused, eventually
+from harness import Refused, assert_same, eventually
 from test_durability import count
 from test_lake import iceberg, postgres, with_metadata_moved
+from test_liveness import Query
 from test_operations import LONG_AGO, RECENT, expire, give_clock
 from test_security import ask, stream_of, with_payroll
 
@@ -431,3 +432,52 @@ def test_a_parameter_that_drivers_send_is_read(up, condition, value):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n, TIMESTAMP '2026-01-01 10:00:00' AS at")
     with postgres(cluster) as db:
         assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [value]).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(raises=StillOpen)
+@pytest.mark.parametrize(
+    "key, rows",
+    [("k", "SELECT id, coalesce(id, -5) AS k FROM c"), ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id")],
+    ids=["computed", "aggregated"],
+)
+def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, key, rows):
+    """In the first, the left join drops it. In the second, the inner join does. In the right order, each takes under a second."""
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, if(i % 10 = 0, -1, i) AS j, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(200000) r(i)", "--shard-key id")
+    sql = f"SELECT SUM(a.v + b.v) FROM a JOIN {{}} ON a.{key} = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
+    query = Query(cluster, sql.format("b"))
+    outcome = query.outcome(5)
+    query.disconnect()
+    expect(outcome == "exact", outcome)
+    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
+
+
+@pytest.mark.xfail(raises=StillOpen)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT EXTRACT(hour FROM b - a), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
+        "SELECT NULLIF(floor(random())::INT, 0.5) FROM t",
+        f"SELECT {'NULLIF(' * 9}n{', 1.0)' * 9} FROM t",
+        "SELECT COUNT(*) OVER (ORDER BY b RANGE BETWEEN INTERVAL 30 HOUR FOLLOWING AND INTERVAL 1 DAY FOLLOWING) FROM t",
+    ],
+    ids=["durations", "random", "nested", "inverted"],
+)
+def test_a_query_that_was_right_before_a_fix_refused_its_kind_is_answered(up, sql):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT range::INT AS n, TIMESTAMP '2026-01-01' AS a, a + to_hours(n * 49) AS b, a + INTERVAL 22 HOUR AS c FROM range(9)")
+    expect_an_answer(cluster, sql)
+
+
+@pytest.mark.xfail(raises=(psycopg.errors.ReadOnlySqlTransaction, psycopg.errors.FeatureNotSupported))
+@pytest.mark.parametrize(
+    "statements",
+    [["BEGIN READ ONLY", "SET TRANSACTION READ WRITE", "CREATE TABLE t (n INTEGER)"], ["CREATE TABLE public.version (n INTEGER)"]],
+    ids=["read_write", "schema"],
+)
+def test_a_table_is_made_where_postgresql_would_make_it(up, statements):
+    with postgres(up("--workers 1")) as db:
+        for statement in statements:
+            db.execute(statement)
