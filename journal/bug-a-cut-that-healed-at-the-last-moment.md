@@ -20,3 +20,6 @@ Its neighbours had theirs 0.1 s after that. One deadline for all was not tried, 
 That look was from 0.5 s to 1 s then, as it was for the 280 queries above, and has been moved 0.3 s earlier.
 
 A second engineer, who did not write it, found by reading that the test had then lost its bound on the number of looks, and so would pass a refusal that came late. It has one again. The earlier look was not tried on real nodes by that engineer.
+
+A third engineer, who wrote no fix, tried it on real nodes at `ee0e3bf`: 20 cuts of 1.25 to 1.4 s, on cores shared with a storm, at a load average of 97 to 149. None of 400 queries waited over 1.5 s, and the slowest took 1.43 s. 285 were refused.
+By reading, the test's new bound is looser than its first. It allows three looks where it allowed two, and the fourth falls due at 1.7 s, so a refusal between 1.2 and 1.7 s would pass.

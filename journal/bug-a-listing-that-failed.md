@@ -21,3 +21,6 @@ A listing with a key that cannot be named was then made to count as one that is 
 `test_an_odd_key_elsewhere_*` is expected to fail. The store of `test_a_load_takes_nothing_from_where_*` answered a listing with a CSV file, which now fails the load. It answers with an empty listing instead.
 
 A second engineer, who did not write it, had found that, with six odd keys in and beside an Iceberg and a Delta table. Two of them let deleted rows load. The same engineer read the changed test, whose checks are as they were.
+
+A third engineer, who wrote no fix, ran those six and the two plain tables again at `ee0e3bf`. All eight loads were refused, so no deleted row was loaded.
+The changed test's old store was wrong, since no store answers a listing with a file's rows, and at `ee0e3bf` it fails the first load, before any redirect. The new one passes there, and fails at `255d56e`, which follows the redirect.

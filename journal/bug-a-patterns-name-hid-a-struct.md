@@ -17,3 +17,5 @@ alias, such as `SELECT price.id FROM 'price-1.csv'` where there is a column `pri
 The name is now withheld only if the query's text has one of that struct's fields, its `*`, or a comment. The test has that case.
 
 A second engineer, who did not write it, ran 14 such queries, with quotes, capitals and spaces. With a comment between a struct and its field, two took the file's column, which the build before had not. That is why a comment counts.
+
+A third engineer, who wrote no fix, ran those 14 again at `ee0e3bf`. Nine were answered rightly, the two with a comment among them. Five were refused: `price.id` beside `price.net`, a `*` of either name, `(event).id` and `event['id']`.

@@ -18,3 +18,5 @@ That is mended: under `RECURSIVE` only the step of the recursion sees the WITH t
 
 A second engineer, who did not write it, tried 15 forms of `WITH RECURSIVE`. A loader still widened a view that read the table only in the `ORDER BY` of a union, and was let past one that read it in the `LIMIT`. Such a union is now
 searched whole, and the test has the first case.
+
+A third engineer, who wrote no fix, ran the `ORDER BY` and the `LIMIT` again at `ee0e3bf`. In both the loader was refused, with the table there and away, and the view showed no more than before.
