@@ -272,6 +272,20 @@ def test_H06_a_cancel_stops_the_planning(start):
     assert not busy_nodes(cluster)
 
 
+def test_a_long_statement_is_not_planned_again_once_it_has_ended(start):
+    cluster = start("--workers 1")
+    cluster.load("t", ROWS.format(1000))
+    stat = Path(f"/proc/{cluster.nodes['coordinator-0']['pid']}/stat")
+
+    def seconds():
+        return sum(map(int, stat.read_text().rsplit(")", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    assert Query(cluster, LONG_LIST).outcome(60) == "exact"
+    before = seconds()
+    time.sleep(3)
+    assert seconds() - before < 0.5
+
+
 def test_H07_abandoned_plans_hold_up_nobody(start):
     """A reader who sends queries that are slow to plan, and leaves, keeps no thread from others."""
     cluster = start("--workers 1")

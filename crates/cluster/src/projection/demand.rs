@@ -18,6 +18,8 @@ use super::advisor::{repeats, serves};
 use crate::Coordinator;
 use crate::copies::{blocking, with};
 
+/// An IN list of this length takes a few hundredths of a second to plan.
+const MOST_SQL_BYTES: usize = 32 << 10;
 const STUDY_EVERY: Duration = Duration::from_secs(1);
 /// In each such period. Of more queries than this, the latest stand for all.
 const MOST_STUDIED: usize = 32;
@@ -86,6 +88,10 @@ impl Demand {
     }
 
     pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration) {
+        // It would be planned again for its wishes, after its client has left and where no cancel reaches.
+        if sql.len() > MOST_SQL_BYTES {
+            return;
+        }
         if self.is_studied {
             let mut asked = self.asked.lock();
             asked.push_front(Asked { sql: sql.into(), cpu, read });
