@@ -18,12 +18,15 @@ need `--format`. `test_the_files_of_an_iceberg_table_*` and `test_plain_files_lo
 
 **Outside `metadata`.** The files of a table that was made with a `write.metadata.path` still loaded too. Files under a `data` whose names have a UUID, as Iceberg's writers give them,
 are now refused if metadata and a manifest lie in that folder's parent, or in one of up to 16 folders beside it. That costs such files a request for each.
-`test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it. Metadata that lies further off is not found, and the case `elsewhere` is expected to fail.
-Searching every folder under every folder above a file would go through the whole disk or bucket for each load.
+`test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it.
 
-**What is left.** Files that a table keeps outside its own folder altogether still load as plain files if a pattern names them. No folder above them leads to the table, and
-their bytes are those of a plain copy, which must load. Refusing by what a writer leaves in the footer was not tried: it would refuse such copies too.
-The case `elsewhere` of `test_the_files_of_an_iceberg_table_are_refused_outside_*` is expected to fail.
+**Outside both.** With `write.data.path` set too, no folder's name told anything, and the files loaded. Now, for files whose names have a number and then a UUID, as most of Iceberg's writers give them, metadata is sought in each
+folder above them, and in up to 16 on each of three levels under that. They are refused if it says that they lie in its table's folder or its `write.data.path`, so a plain copy beside a table still loads. That costs such files up to 49
+listings for each folder above them, and a read of each table's metadata that is found. `test_the_files_of_an_iceberg_table_are_refused_if_*` tests it.
+
+**What is left.** Metadata that lies further off is not found, since searching every folder under every folder above a file would go through the whole disk or bucket for each load. The files'
+bytes are those of a plain copy, which must load. Refusing by what a writer leaves in the footer was not tried: it would refuse such copies too.
+The cases `far/elsewhere` and `a/b/c/elsewhere` of `test_the_files_of_an_iceberg_table_are_refused_*` are expected to fail.
 
 **Who tried to break it.** A second engineer, who did not write it, reached a Delta table's files by a link, which loaded them
 (bug-links-across-sources.md).
@@ -31,3 +34,4 @@ Another, who did not write the search outside `data`, named the files of seven l
 two that were made with a `write.metadata.path` loaded their deleted rows, even from `data`.
 Another, who did not write the search beside `data`, named such a table's folder, its `data`, a pattern and a link, and tried hashed folders. All were refused, and a plain file with a UUID
 beside other tables loaded. But with `write.data.path` set too, the files loaded with their deleted rows. And the refusal's advice, to load the table's folder, is refused in turn.
+Both are mended. Nobody has yet tried to break that.

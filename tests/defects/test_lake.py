@@ -1633,7 +1633,7 @@ def with_metadata_moved(folder, to):
     return table
 
 
-@pytest.mark.parametrize("to", ["n/t/metadata/2027", "n/t/meta", "n/t"])
+@pytest.mark.parametrize("to", ["n/t/metadata/2027", "n/t/meta", "n/t", "n/t/data", "n/t/data/meta"])
 def test_an_iceberg_folder_whose_metadata_has_moved_is_not_loaded_as_it_was(up, tmp_path, store, to):
     cluster, table, (s3, variables) = up(SMALL), with_metadata_moved(tmp_path, to), store
     for file in filter(Path.is_file, (tmp_path / "n").rglob("*")):
@@ -1657,12 +1657,155 @@ def test_the_name_that_a_pattern_is_given_hides_no_struct(embedded, tmp_path):
     assert embedded("SELECT price.id FROM 'price-1.json'") == [[6]]
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_an_odd_key_elsewhere_in_a_bucket_fails_no_load(up, store):
     cluster, (s3, variables) = up(SMALL), store
     for key in ["raw/data/a.csv", "raw/metadata//x.txt"]:
         s3.put_object(Bucket="lake", Key=key, Body=b"n\n1\n")
     cluster.run("load", "t", "s3://lake/raw/data/a.csv", env=variables)
+
+
+def tables_with_deleted_rows(folder, s3):
+    """Puts `lake/n/t` of Iceberg and `lake/n/d` of Delta in the store, and returns the key of a file of each."""
+    table = iceberg(folder).create_table("n.t", pa.schema({"n": pa.int64()}))
+    for n in (1, 7):
+        deltalake.write_deltalake(folder / "n/d", pa.table({"n": [n]}), mode="overwrite")
+        table.append(pa.table({"n": [n]})) if n == 1 else table.overwrite(pa.table({"n": [n]}))
+    for file in filter(Path.is_file, (folder / "n").rglob("*")):
+        s3.put_object(Bucket="lake", Key=str(file.relative_to(folder)), Body=file.read_bytes())
+    return [str(next(folder.glob(it)).relative_to(folder)) for it in ["n/t/data/*.parquet", "n/d/*.parquet"]]
+
+
+def test_an_odd_key_hides_no_table_and_is_not_left_out_in_silence(up, tmp_path, store):
+    cluster, (s3, variables) = up(SMALL), store
+    files = tables_with_deleted_rows(tmp_path, s3)
+    for number, odd in enumerate(["/x.csv", "./x.csv", "x\t.csv"]):
+        for folder in ["n/t/metadata", "n/t/logs", "n/d/_delta_log", f"plain{number}"]:
+            s3.put_object(Bucket="lake", Key=f"{folder}/{odd}", Body=b"n\n1\n")
+        s3.put_object(Bucket="lake", Key=f"plain{number}/a.csv", Body=b"n\n2\n")
+        assert "rename it" in cluster.run("load", "t", f"s3://lake/plain{number}", env=variables, check=False).stderr
+        cluster.run("load", "t", f"s3://lake/plain{number}/a*.csv", env=variables)
+    for file in files:
+        assert "rows that it has deleted" in cluster.run("load", "t", f"s3://lake/{file}", env=variables, check=False).stderr
+    cluster.run("load", "t", "s3://lake/n/d", env=variables)
+    assert column(cluster, "SELECT n FROM t ORDER BY n") == [2, 2, 2, 7]
+
+
+@pytest.mark.parametrize("may_read_log", [True, pytest.param(False, marks=pytest.mark.xfail(raises=pytest.fail.Exception))])
+def test_a_user_who_may_list_nothing_loads_no_file_of_a_table(up, tmp_path, store, may_read_log):
+    cluster, (s3, variables) = up(SMALL), store
+    files = tables_with_deleted_rows(tmp_path, s3)
+    s3.put_object(Bucket="lake", Key="n/data/a.csv", Body=b"n\n2\n")
+
+    class Link(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if "list-type" in self.path or ("_delta_log" in self.path and not may_read_log):
+                return self.send_error(403)
+            with contextlib.closing(http.client.HTTPConnection(variables["AWS_ENDPOINT_URL"].removeprefix("http://"))) as real:
+                real.request(self.command, self.path, None, dict(self.headers))
+                reply = real.getresponse()
+                self.send_response_only(reply.status)
+                for name, value in reply.getheaders():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Link) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        through = variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{link.server_port}"}
+        plain, *of_tables = [cluster.run("load", "t", f"s3://lake/{it}", env=through, check=False) for it in ["n/data/a.csv", *files]]
+        link.shutdown()
+    assert plain.returncode == 0, plain.stderr
+    if not all("rows that it has deleted" in done.stderr for done in of_tables):
+        pytest.fail(str(of_tables))
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+def test_a_tables_file_that_is_written_again_with_the_same_size_has_changed(up, tmp_path, kind):
+    cluster, table, sizes = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"price": pa.int64()})), set()
+    folder = tmp_path / ("n/t" if kind == "iceberg" else "delta")
+    for prices in [[10, 20, 99], [10, 25, 99]]:
+        shutil.rmtree(tmp_path / "delta", ignore_errors=True)
+        file = write(tmp_path / "delta/data_0.parquet", pa.table({"price": prices}))
+        sizes.add(file.stat().st_size)
+        if kind == "delta":
+            deltalake.convert_to_deltalake(folder)
+        else:
+            table.current_snapshot() and table.delete()
+            table.add_files([str(file)])
+        cluster.run("sync", "t", folder, "--follow-deletions")
+        assert column(cluster, "SELECT price FROM t ORDER BY 1") == prices
+    assert len(sizes) == 1
+    # Later commits, and a checkpoint or a merged manifest, leave it the same file.
+    if kind == "delta":
+        deltalake.write_deltalake(folder, pa.table({"price": [1]}), mode="append")
+        deltalake.DeltaTable(folder).create_checkpoint()
+    else:
+        table.transaction().set_properties({"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "1"}).commit_transaction()
+        table.append(pa.table({"price": [1]}))
+    cluster.run("sync", "t", folder)
+    assert column(cluster, "SELECT price FROM t ORDER BY 1") == [1, 10, 25, 99]
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_a_delta_log_that_lacks_its_first_commits_needs_a_checkpoint(up, tmp_path, has_checkpoint):
+    cluster, folder = up(SMALL), tmp_path / "delta"
+    for n in range(3):
+        deltalake.write_deltalake(folder, pa.table({"n": [n]}), mode="append")
+    deltalake.DeltaTable(folder).alter.set_table_properties({"delta.enableChangeDataFeed": "true"})
+    if has_checkpoint:
+        deltalake.DeltaTable(folder).create_checkpoint()
+    (folder / f"_delta_log/{0:020}.json").unlink()
+    done = cluster.run("load", "t", folder, check=False)
+    if has_checkpoint:
+        assert column(cluster, "SELECT n FROM t ORDER BY n") == [0, 1, 2]
+    else:
+        assert "first commits are missing" in done.stderr
+
+
+def test_a_call_that_reads_a_file_hides_no_table_of_its_name(embedded, tmp_path):
+    write(tmp_path / "orders.csv", "id\n1\n")
+    embedded.client.load("orders", pa.table({"id": [1, 2, 3]}))
+    assert embedded("SELECT COUNT(*) FROM orders WHERE NOT EXISTS (SELECT 1 FROM read_csv('orders.csv') WHERE id = orders.id)") == [[2]]
+    assert embedded("SELECT orders.id FROM read_csv('orders.csv')") == [[1]]
+
+
+@pytest.mark.parametrize("page", [b"<Error><Code>InternalError</Code></Error>", b"<html><body>Try later</body></html>"], ids=["error", "html"])
+def test_a_page_that_is_no_listing_does_not_end_one(up, store, page):
+    cluster, (s3, variables) = up(SMALL), store
+    for n in range(5):
+        s3.put_object(Bucket="lake", Key=f"raw/{n}.csv", Body=b"n\n1\n")
+
+    class Link(http.server.BaseHTTPRequestHandler):
+        """Lists three keys, and then sends that page."""
+
+        def do_GET(self):
+            with contextlib.closing(http.client.HTTPConnection(variables["AWS_ENDPOINT_URL"].removeprefix("http://"))) as real:
+                real.request(self.command, self.path + "&max-keys=3" * ("list-type" in self.path), None, dict(self.headers))
+                reply = real.getresponse()
+                headers, body = ([], page) if "continuation-token" in self.path else (reply.getheaders(), reply.read())
+            self.send_response_only(reply.status)
+            for name, value in headers:
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Link) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        through = variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{link.server_port}"}
+        refusal = cluster.run("load", "t", "s3://lake/raw", env=through, check=False).stderr
+        link.shutdown()
+    assert "is no listing" in refusal
+
+
+def test_a_load_says_that_an_empty_object_makes_no_column(up, tmp_path):
+    cluster, file = up(SMALL), write(tmp_path / "a.json", '{"n": 1, "some": {}, "none": {}}\n{"n": 2, "some": {"a": 1}, "none": {}}\n')
+    assert "makes no column, such as none" in cluster.run("load", "t", file).stdout
+    assert "makes no column" not in cluster.run("load", "u", file, "--type", "none=JSON").stdout
+    assert column(cluster, 'SELECT "none" FROM u') == ["{}", "{}"]
 
 
 @pytest.mark.parametrize("fault", ["cut", "forbidden"])

@@ -12,6 +12,7 @@
 
 mod list;
 mod object;
+mod odd_keys;
 mod options;
 mod read;
 mod reading;

@@ -15,7 +15,8 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::buffered::BufWriter;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
@@ -25,6 +26,8 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tower_http::follow_redirect::RequestUri;
 use url::Url;
+
+use crate::odd_keys;
 
 const S3: [&str; 2] = ["s3", "s3a"];
 const AZURE: [&str; 4] = ["az", "azure", "abfs", "abfss"];
@@ -133,13 +136,34 @@ impl HttpConnector for NoRedirects {
 impl HttpService for Direct {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Url::parse(&request.uri().to_string());
+        let mut query = request.uri().query().unwrap_or_default().split('&');
+        let is_listing = query.any(|part| ["list-type=2", "comp=list"].contains(&part));
         let reply = self.0.execute(request).await?;
         if reply.extensions().get().is_none_or(|RequestUri(from)| Url::parse(&from.to_string()) == asked) {
-            return Ok(reply);
+            return if is_listing && reply.status().is_success() {
+                checked_listing(reply).await
+            } else {
+                Ok(reply)
+            };
         }
         let mut refusal = HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
         *refusal.status_mut() = reqwest::StatusCode::FORBIDDEN;
         Ok(refusal)
+    }
+}
+
+/// The stores' client would take any other document for an empty last page. A store may send an error so, and a gateway a page.
+async fn checked_listing(listing: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = listing.into_parts();
+    let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
+    let is_listing = |text: &&str| {
+        ["ListBucket", "ListObjects", "EnumerationResults"]
+            .iter()
+            .any(|root| text.contains(&format!("<{root}")))
+    };
+    match str::from_utf8(&body).ok().filter(is_listing) {
+        Some(text) => Ok(HttpResponse::from_parts(head, odd_keys::marked(text).into())),
+        None => Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other("its reply is no listing"))),
     }
 }
 

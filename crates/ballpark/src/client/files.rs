@@ -53,7 +53,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     for files in &files {
         loaded.push(files.load(client).await?);
     }
-    if files.iter().any(|it| !it.is_called_by_stem()) {
+    if files.iter().zip(&patterns).any(|(it, pattern)| pattern.is_call || !it.is_called_by_stem()) {
         let bare = numbered.to_lowercase().replace(|it: char| it.is_whitespace() || "\"`".contains(it), "");
         let structs_of = |schema| structs_named(schema, &bare);
         for table in &loaded {
@@ -65,10 +65,12 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         }
     }
     let mut tables = Vec::new();
-    for ((Pattern { place, has_alias, .. }, files), table) in patterns.into_iter().zip(files).zip(loaded) {
-        // 'orders-new.csv' must not hide another `orders`, be that a table or a struct.
-        let would_hide =
-            !files.is_called_by_stem() && names.iter().filter(|it| **it == files.stem).count() > 1;
+    for ((Pattern { place, has_alias, is_call, .. }, files), table) in
+        patterns.into_iter().zip(files).zip(loaded)
+    {
+        // 'orders-new.csv' must not hide another `orders`, be that a table or a struct. Nor must read_csv('orders.csv').
+        let would_hide = (is_call || !files.is_called_by_stem())
+            && names.iter().filter(|it| **it == files.stem).count() > 1;
         let alias = if has_alias || would_hide { String::new() } else { format!("AS \"{}\" ", files.stem) };
         tables.push((place, format!(" {table} {alias}")));
     }
@@ -103,6 +105,7 @@ struct Pattern {
     /// In the SQL, with the call around it if there is one.
     place: Range<usize>,
     has_alias: bool,
+    is_call: bool,
 }
 
 struct Patterns<'a> {
@@ -148,7 +151,7 @@ impl Patterns<'_> {
             let at: usize = number.parse().ok()?;
             let (Token::SingleQuotedString(text), _) = self.tokens.get(at)? else { return None };
             let place = self.tokens[at.checked_sub(before)?].1.start..self.tokens.get(at + after)?.1.end;
-            Some(Pattern { text: text.clone(), place, has_alias })
+            Some(Pattern { text: text.clone(), place, has_alias, is_call: arguments.is_some() })
         };
         match arguments.map(|arguments| &arguments.args[..]) {
             None if name.quote_style != Some('\'') => None,

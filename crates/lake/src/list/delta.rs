@@ -15,9 +15,12 @@ use percent_encoding::percent_decode_str;
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Declared, File, Listing, folder};
+use super::{Declared, File, Listing, STAMP_MARK, folder};
 use crate::bad_file;
 use crate::store::{is_remote, split, store_of, without_secrets};
+
+/// A log has the first until it is shortened, and by then the second.
+pub const FIRST_FILES: [&str; 2] = ["00000000000000000000.json", "_last_checkpoint"];
 
 pub fn is_at(place: &str) -> Result<bool> {
     folder::has_files(&format!("{place}/_delta_log"))
@@ -27,6 +30,13 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let (store, root) = root_of(place)?;
     let engine = DefaultEngineBuilder::new(store).build();
     let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(unreadable)?;
+    // The kernel asks only that the commits have no gap.
+    let log = snapshot.log_segment();
+    if log.checkpoint_version.is_none()
+        && log.listed.ascending_commit_files.first().is_none_or(|it| it.version > 0)
+    {
+        return Err(unreadable("its first commits are missing, and no checkpoint stands for them"));
+    }
     let scan = snapshot.clone().scan_builder().build().map_err(unreadable)?;
 
     let mut declared = Vec::new();
@@ -62,7 +72,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(unreadable)?;
     }
     let mut files = Vec::new();
-    for ScanFile { path, size, dv_info, partition_values, .. } in found {
+    for ScanFile { path, size, modification_time, dv_info, partition_values, .. } in found {
         let mut deleted = dv_info.get_row_indexes(&engine, &root).map_err(unreadable)?.unwrap_or_default();
         deleted.sort_unstable();
         let marks: Vec<u8> = deleted.iter().flat_map(|row| row.to_le_bytes()).collect();
@@ -76,7 +86,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         files.push(File {
             place: place_of(&root.join(&path).map_err(unreadable)?)?,
             bytes: size as u64,
-            version: format!("{size}-{:x}", xxh3_64(&marks)),
+            version: format!("{size}-{:x}{STAMP_MARK}{modification_time}", xxh3_64(&marks)),
             constants: constants.collect(),
             deleted,
             ..File::default()

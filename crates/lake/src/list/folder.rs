@@ -11,6 +11,7 @@ use glob::{MatchOptions, Pattern};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::object::local_version;
+use crate::odd_keys::is_odd;
 use crate::store::{failure, if_readable, is_remote, split, store_of, wait};
 use crate::{File, bad_file};
 
@@ -84,6 +85,11 @@ pub fn matching(
         .into_iter()
         .filter(|file| matches(pattern.as_ref(), &below(file)))
         .partition(|file| file.bytes > 0 && !is_hidden(&below(file)));
+    if let Some(odd) = files.iter().find(|file| is_odd(&file.place)) {
+        let why =
+            "its key has an empty part, a ., a .. or a control character, so it cannot be read; rename it";
+        return Err(bad_file(why).during(&odd.place));
+    }
     if let Some(first) = passed_over.iter().find(|file| file.bytes > 0) {
         notes.push(format!(
             "Files and folders whose names start with _ or . are left out, such as {}.",
@@ -144,20 +150,24 @@ pub fn has_files(folder: &str) -> Result<bool> {
     wait(store.list(Some(&key)).next()).transpose().map(|first| first.is_some()).map_err(failure)
 }
 
-/// The names of the files that a folder holds, without going through the folders under it.
-pub fn directly_in(folder: &str) -> Result<Vec<String>> {
-    let (files, _) = children(folder)?;
-    Ok(files.iter().filter_map(|file| Some(file.place.rsplit_once('/')?.1.into())).collect())
+/// Whether the folder has any of these files. One that may be read is found even if the folder may not be listed.
+pub fn has_any(folder: &str, names: &[&str]) -> Result<bool> {
+    for name in names {
+        if let Some(Found::File(_)) = if_readable(find(&format!("{folder}/{name}")))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 pub fn all_under(folder: &str) -> Result<Vec<File>> {
     under(folder, &|_| true)
 }
 
-/// The files under a folder, but for those in some of its own folders, and in any that may not be listed.
-pub fn all_beside(folder: &str, left_out: &[&str]) -> Result<Vec<File>> {
+/// The files under a folder, but for those in one of its own folders, and in any that may not be listed.
+pub fn all_beside(folder: &str, left_out: &str) -> Result<Vec<File>> {
     let (mut files, names) = if_readable(children(folder))?.unwrap_or_default();
-    for name in names.iter().filter(|name| !left_out.contains(&name.as_str())) {
+    for name in names.iter().filter(|name| *name != left_out) {
         files.extend(if_readable(all_under(&format!("{folder}/{name}")))?.unwrap_or_default());
     }
     Ok(files)

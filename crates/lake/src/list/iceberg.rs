@@ -3,6 +3,7 @@
 //! The `iceberg` crate is built on another release of Arrow, and would double the build. So only Avro is left to a library,
 //! and whatever is not understood here is refused: files of deletes, default values, and data that is not Parquet.
 
+use std::collections::HashMap;
 use std::io::{BufReader, Read};
 
 use apache_avro::types::Value as Avro;
@@ -14,9 +15,10 @@ use serde_json::Value;
 use uuid::fmt::Hyphenated;
 
 use super::folder::{self, Found};
-use super::{Declared, File, Listing, parent, require_same_store};
+use super::{Declared, File, Listing, STAMP_MARK, parent, require_same_store, without_scheme};
 use crate::bad_file;
 use crate::object::{Object, READING_BLOCK};
+use crate::odd_keys::is_odd;
 use crate::store::if_readable;
 
 /// How the name of a metadata file ends. The first two are compressed.
@@ -59,10 +61,81 @@ pub fn is_named_as_data(place: &str) -> bool {
         && name.as_bytes().windows(Hyphenated::LENGTH).any(is_uuid)
 }
 
+/// Spark's, Flink's, Trino's and PyIceberg's also begin with a number, which few plain files with a UUID do.
+pub fn is_surely_named_as_data(place: &str) -> bool {
+    let name = place.rsplit('/').next().unwrap_or_default();
+    is_named_as_data(place) && name.bytes().take_while(u8::is_ascii_digit).count() >= 5
+}
+
+/// A search for the tables that have set where their metadata and their files lie, so that no folder's name tells.
+#[derive(Default)]
+pub struct Neighbours {
+    /// The folders in each that has been listed.
+    listed: HashMap<String, Vec<String>>,
+    /// Where the tables that were found keep their files, each with the folder of its metadata.
+    claims: Vec<(String, String)>,
+}
+
+impl Neighbours {
+    /// Looks into a folder, and into a few on each of the three levels under it. Those that sound like metadata come first.
+    pub fn search(&mut self, folder: &str) -> Result<()> {
+        let mut level = vec![folder.to_owned()];
+        for depth in 0..=3 {
+            let below: Vec<_> =
+                level.iter().map(|folder| self.look_into(folder)).flatten_ok().try_collect()?;
+            let is_unlikely = |folder: &String| !folder.rsplit('/').take(2).any(|name| name.contains("meta"));
+            let below = below.into_iter().filter(|folder| depth < 2 || !is_unlikely(folder));
+            level = below.sorted().sorted_by_key(is_unlikely).take(MOST_NEIGHBOURS).collect();
+        }
+        Ok(())
+    }
+
+    /// Where the metadata lies of the table that has this file.
+    pub fn owner_of(&self, place: &str) -> Option<&str> {
+        let has_it = |folder: &str| {
+            without_scheme(place).strip_prefix(folder).is_some_and(|rest| rest.starts_with('/'))
+        };
+        self.claims
+            .iter()
+            .find(|(folder, _)| has_it(without_scheme(folder)))
+            .map(|(_, metadata)| metadata.as_str())
+    }
+
+    fn look_into(&mut self, folder: &str) -> Result<Vec<String>> {
+        if let Some(known) = self.listed.get(folder) {
+            return Ok(known.clone());
+        }
+        let (files, names) = if_readable(folder::children(folder))?.unwrap_or_default();
+        let metadata = files.iter().filter(|file| file.bytes > 0 && metadata_stem(&file.place).is_some());
+        if let Some(last) = metadata.map(|file| &file.place).max()
+            && let Some(metadata) = if_readable(read_metadata(last))?
+        {
+            self.claims.extend(folders_of(&metadata, folder).map(|it| (it, folder.into())));
+        }
+        let below = names.iter().filter(|name| !name.contains('=')).map(|name| format!("{folder}/{name}"));
+        Ok(self.listed.entry(folder.into()).or_insert(below.collect()).clone())
+    }
+}
+
+/// Where a table says that it keeps its files. If it has been copied, where its metadata now lies tells where its folder is.
+fn folders_of(metadata: &Value, found_in: &str) -> impl Iterator<Item = String> {
+    let path = |value: &Value| Some(plain(value.as_str()?).trim_end_matches('/').to_owned());
+    let property = |name: &str| path(&metadata["properties"][name]);
+    let own = property("write.metadata.path").zip(path(&metadata["location"])).map(|(moved, location)| {
+        let inside = moved.strip_prefix(&location).filter(|rest| rest.is_empty() || rest.starts_with('/'));
+        inside.and_then(|it| found_in.strip_suffix(it)).map_or(location.clone(), String::from)
+    });
+    [own, property("write.data.path")].into_iter().flatten().filter(|folder| !folder.is_empty())
+}
+
 fn is_metadata_folder(folder: &str) -> Result<bool> {
-    let names = folder::directly_in(folder)?;
-    Ok(names.iter().any(|name| metadata_stem(name).is_some())
-        && names.iter().any(|name| name.ends_with(".avro")))
+    let (mut files, folders) = folder::children(folder)?;
+    // A path that was given with a slash at its end leaves them in a folder with no name.
+    if folders.iter().any(|name| is_odd(name)) {
+        files.extend(folder::all_under(folder)?.into_iter().filter(|file| is_odd(&file.place)));
+    }
+    Ok(files.iter().any(|file| metadata_stem(&file.place).is_some())
+        && files.iter().any(|file| file.place.ends_with(".avro")))
 }
 
 /// What comes before the ending, if this is the name of a metadata file.
@@ -136,11 +209,11 @@ pub fn newest_metadata(place: &str) -> Result<String> {
     }
     // The commit that sets `write.metadata.path` is written there already, and leaves no sign here.
     let deeper = all.into_iter().filter(|file| depth(file) > depth(newest));
-    let beside = folder::all_beside(place, &["data", "metadata"])?.into_iter().map(|file| file.place);
+    let beside = folder::all_beside(place, "metadata")?.into_iter().map(|file| file.place);
     for file in deeper.chain(beside.filter(|file| metadata_stem(file).is_some())) {
         let is_its_later =
             |other: Value| other["table-uuid"] == current["table-uuid"] && is_later(&other, &current);
-        if if_readable(read_metadata(&file))?.is_some_and(is_its_later) {
+        if is_odd(&file) || if_readable(read_metadata(&file))?.is_some_and(is_its_later) {
             return Err(unknown());
         }
     }
@@ -205,11 +278,12 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
                 return Err(unsupported("has data that is not Parquet"));
             }
             let bytes = number(file, "file_size_in_bytes").ok_or_else(|| unreadable("a file has no size"))?;
+            let added_by = number(&entry, "snapshot_id").or_else(|| number(&manifest, "added_snapshot_id"));
             let place = plain(text(file, "file_path")?).into();
             files.push(File {
                 place,
                 bytes: bytes as u64,
-                version: bytes.to_string(),
+                version: format!("{bytes}{STAMP_MARK}{}", added_by.unwrap_or_default()),
                 partitioned_by: partitioned_by(file, spec),
                 ..File::default()
             });

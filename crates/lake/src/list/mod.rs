@@ -23,6 +23,9 @@ use crate::{Options, bad_file};
 const MOST_RANGES: u64 = 1024;
 /// Comes before the part of a version that earlier releases did not record.
 pub(crate) const VERSION_MARK: char = '@';
+/// Comes before the last part of the version of a table's file, which tells it from an earlier file of its name and size.
+/// Earlier releases did not record that either.
+const STAMP_MARK: char = '#';
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -162,6 +165,11 @@ impl Listing {
 
     /// Whether one of its files has the rows that it had at a `recorded` version.
     pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
+        let (version, recorded) = match (version.split_once(STAMP_MARK), recorded.split_once(STAMP_MARK)) {
+            (Some((version, _)), None) if self.is_table() => (version, recorded),
+            (Some((version, now)), Some((recorded, then))) if now == then => (version, recorded),
+            _ => (version, recorded),
+        };
         match (version.split_once(VERSION_MARK), recorded.split_once(VERSION_MARK)) {
             (Some((file, _)), None) => file == recorded,
             (Some((file, _)), Some((then, fields))) if self.is_table() => {
@@ -190,7 +198,8 @@ impl Listing {
         let fields = self.version_of_fields(self.fields.keys().next_back().copied().unwrap_or(0));
         for file in &mut files {
             require_same_store(root, &file.place)?;
-            file.version += &format!("{VERSION_MARK}{fields}");
+            let at = file.version.find(STAMP_MARK).unwrap_or(file.version.len());
+            file.version.insert_str(at, &format!("{VERSION_MARK}{fields}"));
         }
         let is_inside =
             |place: &str| without_scheme(place).starts_with(&format!("{}/", without_scheme(root)));
@@ -272,28 +281,66 @@ fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>
         files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
     // Many a folder is called `data`, and its neighbours may be large.
     let may_be_icebergs = places.clone().any(|place| iceberg::is_named_as_data(place));
-    let folders = places.flat_map(|place| std::iter::successors(parent(place), |folder| parent(folder)));
-    for root in folders.filter(|folder| !is_known_plain(folder)).unique() {
-        // Whoever may read a file may not be allowed to list its neighbours.
-        let is_so = |look: Result<bool>| if_readable(look).map(Option::unwrap_or_default);
+    let surely_icebergs =
+        places.clone().filter(|place| iceberg::is_surely_named_as_data(place)).collect_vec();
+    let refusal = |kind: &str, advice: &str| {
+        Err(bad_file(format!(
+            "these are files of {kind} table, and may hold rows that it has deleted; {advice}, \
+             or give --format parquet to take the files as they are"
+        )))
+    };
+    // Whoever may read a file may not be allowed to list its neighbours.
+    let is_so = |look: Result<bool>| if_readable(look).map(Option::unwrap_or_default);
+    for root in
+        places.flat_map(|place| folders_above(place)).filter(|folder| !is_known_plain(folder)).unique()
+    {
         let (kind, table) = match root.strip_suffix("/data") {
-            _ if is_so(delta::is_at(root))? => ("a Delta", root),
-            Some(table) if is_so(iceberg::is_at(table))? => ("an Iceberg", table),
-            Some(table) if may_be_icebergs && is_so(iceberg::has_metadata_near(table))? => {
+            _ if has_log(&format!("{root}/_delta_log"), &delta::FIRST_FILES)? => ("a Delta", root),
+            // If its metadata may not be listed, the names of the files must do.
+            Some(table) if if_readable(iceberg::is_at(table))?.unwrap_or(!surely_icebergs.is_empty()) => {
                 ("an Iceberg", table)
+            }
+            Some(table) if may_be_icebergs && is_so(iceberg::has_metadata_near(table))? => {
+                return refusal(
+                    "an Iceberg",
+                    &format!("load its current .metadata.json file, under {table}"),
+                );
             }
             // With `write.data.path` its files may be in any folder.
             _ if is_so(iceberg::has_rows_at(root))? => ("an Iceberg", root),
-            _ if is_so(folder::has_files(&format!("{root}/.hoodie")))? => ("a Hudi", root),
+            _ if has_log(&format!("{root}/.hoodie"), &["hoodie.properties"])? => ("a Hudi", root),
             _ if logged.contains(root) => ("a Delta or Hudi", root),
             _ => continue,
         };
-        return Err(bad_file(format!(
-            "these are files of {kind} table, and may hold rows that it has deleted; load {table} by itself \
-             (Delta and Iceberg), or give --format parquet to take the files as they are"
-        )));
+        return refusal(kind, &format!("load {table} by itself (Delta and Iceberg)"));
     }
-    Ok(())
+    let mut neighbours = iceberg::Neighbours::default();
+    for root in surely_icebergs
+        .iter()
+        .flat_map(|place| folders_above(place))
+        .filter(|folder| !is_known_plain(folder))
+        .unique()
+    {
+        neighbours.search(root)?;
+    }
+    match surely_icebergs.iter().find_map(|place| neighbours.owner_of(place)) {
+        Some(folder) => {
+            refusal("an Iceberg", &format!("load its current .metadata.json file, under {folder}"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// A log that may not be listed is sought by the files that it usually has.
+fn has_log(log: &str, usual: &[&str]) -> Result<bool> {
+    match if_readable(folder::has_files(log))? {
+        Some(is_there) if is_there || is_remote(log) => Ok(is_there),
+        _ => folder::has_any(log, usual),
+    }
+}
+
+fn folders_above(place: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(parent(place), |folder| parent(folder))
 }
 
 /// Whoever wrote a table's log must not choose what else is read with the user's rights.

@@ -8,7 +8,7 @@ use std::io::BufRead;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -115,9 +115,15 @@ impl Cell<'_> {
 pub type Cells<'a> = IndexMap<String, Vec<Option<Cell<'a>>>>;
 
 impl Objects {
-    /// `keeps_whole` says which objects are not to be flattened.
-    pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<Cells<'_>> {
-        let mut flattening = Flattening { cells: Cells::new(), name: String::new(), row: 0, keeps_whole };
+    /// `keeps_whole` says which objects are not to be flattened. With the cells come the fields that were `{}`, and so gave none.
+    pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<(Cells<'_>, IndexSet<String>)> {
+        let mut flattening = Flattening {
+            cells: Cells::new(),
+            empty: IndexSet::new(),
+            name: String::new(),
+            row: 0,
+            keeps_whole,
+        };
         for (row, (&start, &end)) in [0].iter().chain(&self.ends).zip(&self.ends).enumerate() {
             flattening.row = row;
             let object = str::from_utf8(&self.text[start..end]).map_err(|_| bad_file("it is not UTF-8 text"));
@@ -125,14 +131,14 @@ impl Objects {
             added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
         }
         flattening.cells.values_mut().for_each(|cells| cells.resize(self.ends.len(), None));
-        Ok(flattening.cells)
+        Ok((flattening.cells, flattening.empty))
     }
 }
 
 pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let reading: &Reading = &assembly.reading;
     // A field may hold an object in some rows and a plain value in others. It then has columns for both.
-    let mut cells = objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
+    let (mut cells, _) = objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
     cells.retain(|_, cells| cells.iter().any(Option::is_some));
     let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
     let columns =
@@ -148,6 +154,7 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
 
 struct Flattening<'a, 'b> {
     cells: Cells<'a>,
+    empty: IndexSet<String>,
     /// Of the field at hand.
     name: String,
     row: usize,
@@ -158,6 +165,9 @@ impl<'a> Flattening<'a, '_> {
     fn add(&mut self, object: &'a str, depth: usize) -> Result<()> {
         let malformed = |error| bad_file(format!("it is not JSON ({error})"));
         let Members(members) = serde_json::from_str(object).map_err(malformed)?;
+        if members.is_empty() && depth > 0 && self.empty.len() < MOST_COLUMNS {
+            self.empty.insert(self.name.clone());
+        }
         let outer = self.name.len();
         for (Unescaped(key), value) in members {
             self.name.truncate(outer);

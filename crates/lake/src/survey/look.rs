@@ -1,7 +1,7 @@
 //! What one file shows of its columns.
 
 use ballpark_error::Result;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use super::Depth;
 use super::evidence::{Evidence, Kind};
@@ -17,6 +17,8 @@ pub struct Look {
     pub shape: Shape,
     /// For each column of text, by its name in the file.
     pub evidence: IndexMap<String, Evidence>,
+    /// The fields of JSON that were `{}` in some row.
+    pub empty_objects: IndexSet<String>,
 }
 
 pub enum Shape {
@@ -53,6 +55,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             evidence.add(value, is_string, &reading.options.nulls, || format!("row {row} of {short_name}"));
         }
     };
+    let mut empty_objects = IndexSet::new();
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
         Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
         Opened::Csv(mut reader) => {
@@ -71,7 +74,9 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         }
         Opened::Json(mut reader) => {
             while let Some(objects) = reader.next_batch()? {
-                for (name, cells) in objects.cells(&|name| reading.keeps_whole(name))? {
+                let (columns, empty) = objects.cells(&|name| reading.keeps_whole(name))?;
+                empty_objects.extend(empty);
+                for (name, cells) in columns {
                     let mut values =
                         cells.iter().map(|cell| cell.as_ref().map(|it| (&*it.text, it.is_string)));
                     note(&name, objects.first_row, &mut values);
@@ -83,7 +88,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             Ok(Shape::Json)
         }
     })?;
-    Ok(Look { shape, evidence })
+    Ok(Look { shape, evidence, empty_objects })
 }
 
 /// A file with no header would lose its first row to the names of the columns.

@@ -43,6 +43,8 @@ pub struct Survey {
     pub new_columns: Vec<Field>,
     /// Each column that is new or is read in a way worth knowing, with the reason for its type.
     pub remarks: Vec<(Field, String)>,
+    /// What the user should be told of that which makes no column.
+    pub notes: Vec<String>,
 }
 
 /// All that was seen under one name.
@@ -90,8 +92,12 @@ pub fn survey(
         return Err(Error::user("schema_mismatch", message));
     }
 
-    let mut survey =
-        Survey { reading: Arc::new(reading.clone()), new_columns: Vec::new(), remarks: Vec::new() };
+    let mut survey = Survey {
+        reading: Arc::new(reading.clone()),
+        new_columns: Vec::new(),
+        remarks: Vec::new(),
+        notes: Vec::new(),
+    };
     for (name, seen) in seen.iter().sorted_by_key(|(_, seen)| !seen.is_stored) {
         let at = find(reading.columns[..stored].iter().map(|column| &column.name), name);
         if at.is_none() && seen.is_stored && table.is_some() && !options.merge_schema {
@@ -122,6 +128,13 @@ pub fn survey(
     }
     if reading.stored == 0 {
         return Err(bad_file("there are no columns to load"));
+    }
+
+    let is_lost =
+        |name: &&String| options.keeps(name) && !reading.keeps_whole(name) && !reading.has_fields(name);
+    if let Some(name) = looks.iter().flat_map(|look| &look.empty_objects).find(is_lost) {
+        let advice = format!("--type {name}=JSON keeps it");
+        survey.notes.push(format!("A field that is always {{}} makes no column, such as {name}; {advice}."));
     }
 
     for (file, Look { shape, .. }) in sample.iter().zip(looks) {

@@ -235,6 +235,7 @@ impl Job<'_> {
             let (name, sql_type) = (field.name().escape_debug().to_string(), type_name(field.data_type()));
             (self.say)(format!("  {name:width$}  {sql_type:13}  {why}").trim_end());
         }
+        survey.notes.iter().for_each(|note| (self.say)(note));
         Ok(survey)
     }
 
