@@ -13,10 +13,17 @@ join by others, the change is refused (`require_same_bindings`).
 
 **Cost.** Such a view must be replaced or dropped first. Each view above the table is planned twice.
 
-**What is left.** One change is judged at a time, and only of a view that can be planned before and after. So an admin still changes a view's meaning by making its table again with other columns, by a change
-while the view is broken, or by moving the columns of a `*` that it names by position. The view would have to record what each name meant. That is a change of format, and would also end every view whose inner view
-is replaced, so it was not made. `test_a_table_that_is_made_again_*` is expected to fail.
+**Changes that no one statement shows.** That judged one change at a time, and only of a view that can be planned before and after. So an admin still changed a view's meaning by making its table again with other
+columns, by a change while the view was broken, by replacing a view under it, or by moving the columns of a `*` that it names by position. Now a view stores a digest of what its names stood for (`meaning.rs`), and each use compares
+it. Where it differs, neither that view nor any over it lends anything, and a backup has those closed. A reader who may read all that it names is answered as before, and as DuckDB would. `ALTER TABLE` goes by the same digest, and
+may bring back the meaning that was stored. `test_a_table_that_is_made_again_*`, `test_a_view_whose_names_have_come_*`, `test_neither_a_restart_*` and `test_views_go_on_sharing_*` test it.
+
+**What that cost.** Format: a view's text has one more comment, which earlier releases pass over. A view is planned once more when it is made, and for each backup, and its plan is walked once more at each use.
+Availability: a column that a view takes by its place, under a list of names or by `ORDER BY 2`, cannot be renamed until the view is dropped or replaced, since that cannot be told from another column in its place.
+
+**What is left.** A view that an earlier release stored has no digest until it is replaced or restored, and is guarded only at `ALTER TABLE`. No test can make such a view.
 
 **Who tried to break it.** A second engineer, who did not write it, tried 20 changes under views with subqueries and joins, also by `--merge-schema` and as a loader.
 Most were refused, or left the view the same or failing. Three showed hidden values: two that were made while an earlier renaming, of a column or of the table, had
 left the view failing, and one under a view that names the columns of a `*` by position.
+Nobody has yet tried to break the digest.

@@ -5,6 +5,7 @@ import http.client
 import http.server
 import json
 import shutil
+import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -291,10 +292,12 @@ def test_an_earlier_releases_restore_gets_past_a_retention_with_no_unit(up):
     assert cluster.sql("SELECT x FROM b") == [[1]]
 
 
-@pytest.mark.parametrize("files", ["n/t/files", pytest.param("elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
+@pytest.mark.parametrize("files", ["n/t/files", "elsewhere", pytest.param("far/elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
 def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(up, tmp_path, files):
     cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
-    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/{files}"})
+    home = tmp_path / ("a/b/c" if files.startswith("far") else "")
+    home.mkdir(parents=True, exist_ok=True)
+    table = iceberg(home).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/{files}"})
     table.append(old), table.overwrite(new)
     assert len(list(tmp_path.glob(f"{files}/*.parquet"))) == 2
     if cluster.run("load", "t", tmp_path / f"{files}/*.parquet", check=False).returncode == 0:
@@ -311,7 +314,7 @@ def test_an_iceberg_folder_whose_metadata_has_moved_out_of_it_is_not_loaded_as_i
         expect(rows == [[2], [3]], rows)
 
 
-@pytest.mark.parametrize("metadata", ["n/t/meta", "n/t", pytest.param("elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
+@pytest.mark.parametrize("metadata", ["n/t/meta", "n/t", "n/t/a/b", "n/t/data/meta", "elsewhere", pytest.param("a/b/c/elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
 def test_the_files_of_an_iceberg_table_are_refused_wherever_its_metadata_lies(up, tmp_path, metadata):
     cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
     table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.metadata.path": f"file://{tmp_path}/{metadata}"})
@@ -321,6 +324,52 @@ def test_the_files_of_an_iceberg_table_are_refused_wherever_its_metadata_lies(up
         expect("an Iceberg table" in refusal, refusal)
     cluster.run("load", "u", table.metadata_location)
     assert cluster.sql("SELECT n FROM u") == [[7]]
+
+
+@pytest.mark.parametrize("metadata, files", [("meta", "files"), ("", "files"), ("a/b", "c/d"), ("meta", ""), ("files/meta", "files")])
+def test_the_files_of_an_iceberg_table_are_refused_if_it_has_moved_both_them_and_its_metadata(up, tmp_path, metadata, files):
+    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
+    paths = {f"write.{kind}.path": f"file://{tmp_path / 'n/t' / to}" for kind, to in [("metadata", metadata), ("data", files)]}
+    table = iceberg(tmp_path).create_table("n.t", old.schema, properties=paths)
+    table.append(old), table.overwrite(new)
+    shutil.copytree(tmp_path / "n/t", tmp_path / "copy")
+    for source in ["n/t", f"n/t/{files}/*.parquet", "copy/**/*.parquet"]:
+        assert "its current .metadata.json" in cluster.run("load", "t", tmp_path / source, check=False).stderr
+    cluster.run("load", "u", table.metadata_location)
+    assert cluster.sql("SELECT n FROM u") == [[7]]
+    # A file that was copied out of it is a plain one, whatever its name and its neighbours.
+    (tmp_path / "n/t2").mkdir()
+    shutil.copy(next(iter(table.scan().plan_files())).file.file_path.removeprefix("file://"), tmp_path / "n/t2")
+    cluster.run("load", "t", tmp_path / "n/t2")
+    assert cluster.sql("SELECT n FROM t") == [[7]]
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_an_iceberg_folder_is_not_loaded_as_a_commit_that_its_catalog_refused_would_have_left_it(up, tmp_path):
+    cluster = up("--workers 1")
+    table = iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [1]}))
+    with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog:
+        catalog.execute("CREATE TRIGGER busy BEFORE UPDATE ON iceberg_tables BEGIN SELECT RAISE(ABORT, 'busy'); END")
+    with pytest.raises(Exception, match="busy"):
+        table.overwrite(pa.table({"n": [99]}))
+    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
+        rows = cluster.sql("SELECT n FROM t")
+        expect(rows == [[1]], rows)
+
+
+def test_a_history_whose_columns_an_earlier_release_let_be_dropped_is_restored_under_another_name(up):
+    cluster, restored = up("--workers 1"), up("--workers 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS x"), cluster.sql("CREATE TABLE stand_in AS SELECT 'SELECT 1' AS statement")
+    cluster.sql("REVOKE SELECT ON stand_in FROM PUBLIC")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((folder / "backup.json").read_text().replace("stand_in", "query_history"))
+    del listed["checksum"]
+    (folder / "backup.json").write_text(json.dumps(listed))
+    restored.run("restore", folder)
+    sql = 'SELECT statement FROM "query_history (restored)"'
+    assert (restored.sql(sql), restored.sql("SELECT x FROM t")) == ([["SELECT 1"]], [[1]])
+    assert "forbidden" in ask(restored, sql, restored.tokens["reader"])
 
 
 def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(up, tmp_path):
@@ -379,7 +428,6 @@ def test_a_load_that_began_before_a_view_was_made_does_not_widen_it(up):
     expect(reply == [[1096]], reply)
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_table_that_is_made_again_with_other_columns_does_not_widen_a_view(up):
     cluster = with_payroll(up)
     cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
@@ -388,6 +436,105 @@ def test_a_table_that_is_made_again_with_other_columns_does_not_widen_a_view(up)
     ask(cluster, "CREATE TABLE shared AS SELECT 'sales' AS team")
     reply = ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"])
     expect("7654321" not in str(reply), reply)
+
+
+FILTERED = "SELECT pay FROM payroll p WHERE EXISTS (SELECT 1 FROM shared WHERE dept = p.dept)"
+REMADE = ["DROP TABLE shared", "CREATE TABLE shared AS SELECT 'board' AS spare, 'sales' AS dept"]
+
+
+@pytest.mark.parametrize(
+    "select, changes",
+    [
+        (FILTERED, ["ALTER TABLE shared RENAME TO away", "ALTER TABLE away RENAME COLUMN dept TO team", "ALTER TABLE away RENAME TO shared"]),
+        (FILTERED.replace("shared", "under"), ["CREATE OR REPLACE VIEW under AS SELECT dept AS team FROM shared"]),
+        ("SELECT pay FROM payroll WHERE dept IN (SELECT a FROM shared AS s (a, b))", REMADE),
+        ("SELECT pay FROM payroll WHERE dept IN (SELECT a FROM under AS s (a, b))", REMADE),
+        ("SELECT pay FROM payroll WHERE dept IN (SELECT a FROM listed)", REMADE),
+        ("SELECT pay FROM payroll WHERE dept IN (SELECT dept FROM (SELECT * FROM other UNION ALL SELECT * FROM shared))", REMADE),
+        ("SELECT pay FROM payroll NATURAL JOIN shared", ["DROP TABLE shared", "CREATE TABLE shared AS SELECT 1 AS x, 2 AS y"]),
+    ],
+    ids=["broken", "inner view", "list", "list of a view", "list in a view", "union", "natural"],
+)
+def test_a_view_whose_names_have_come_to_mean_other_columns_shares_nothing_until_it_is_replaced(up, select, changes):
+    cluster = with_payroll(up)
+    for table in ["shared", "other"]:
+        cluster.sql(f"CREATE TABLE {table} AS SELECT 'sales' AS dept, 'board' AS spare")
+    cluster.sql("CREATE VIEW under AS SELECT * FROM shared"), cluster.sql("CREATE VIEW listed (a, b) AS SELECT * FROM shared")
+    cluster.sql(f"CREATE VIEW v AS {select}")
+    sql, reader = "SELECT MAX(pay) FROM v", cluster.tokens["reader"]
+    assert ask(cluster, sql, reader) == [[1096]]
+    [cluster.sql(change) for change in changes]
+    assert "until an admin replaces it" in str(ask(cluster, sql, reader))
+    assert cluster.sql(sql) == [[7654321]]
+    cluster.sql("CREATE OR REPLACE VIEW listed (a, b) AS SELECT * FROM shared"), cluster.sql(f"CREATE OR REPLACE VIEW v AS {select}")
+    assert ask(cluster, sql, reader) == [[7654321]]
+
+
+def test_neither_a_restart_nor_a_restore_forgets_what_a_view_meant(up):
+    cluster, restored = with_payroll(up), up("--workers 1")
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.sql(f"CREATE VIEW v AS {FILTERED}"), cluster.sql("CREATE VIEW sound AS SELECT pay FROM payroll WHERE dept = 'sales'")
+    cluster.sql("DROP TABLE shared"), cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS team")
+    cluster.manage("down"), cluster.manage("up")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    restored.run("restore", folder)
+    for each in [cluster, restored]:
+        assert "forbidden" in str(ask(each, "SELECT MAX(pay) FROM v", each.tokens["reader"]))
+        assert ask(each, "SELECT MAX(pay) FROM sound", each.tokens["reader"]) == [[1096]]
+    cluster.sql("ALTER TABLE shared RENAME COLUMN team TO dept")
+    assert ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]) == [[1096]]
+
+
+def test_views_go_on_sharing_after_changes_that_leave_their_names_as_they_were(up):
+    cluster = with_payroll(up)
+    for table in ["shared", "other"]:
+        cluster.sql(f"CREATE TABLE {table} AS SELECT 'sales' AS dept, 2::INT AS n, 0 AS spare")
+    selects = [
+        FILTERED,
+        "SELECT * FROM payroll JOIN shared USING (dept)",
+        "SELECT * FROM payroll LEFT JOIN shared USING (dept) WHERE n > 0",
+        "SELECT DISTINCT pay FROM payroll NATURAL JOIN shared",
+        "SELECT pay FROM (SELECT * FROM payroll p JOIN shared s ON p.dept = s.dept)",
+        "SELECT MAX(pay) AS pay, SUM(pay / n) AS part, AVG(n % 2) FROM payroll JOIN shared USING (dept) GROUP BY n + 1 ORDER BY 2 LIMIT 5",
+        "SELECT pay FROM payroll p WHERE EXISTS (SELECT * FROM shared s WHERE s.dept = p.dept AND NULLIF(n, p.id / n) IS NOT NULL)",
+        "WITH c (d) AS (SELECT dept FROM (SELECT * FROM shared UNION ALL SELECT * FROM other)) SELECT pay FROM payroll, c WHERE dept = d",
+    ]
+    for n, select in enumerate(selects):
+        cluster.sql(f"CREATE VIEW v{n} AS {select}")
+    for change in ["RENAME COLUMN spare TO extra", "ADD COLUMN more TEXT", "DROP COLUMN extra"]:
+        cluster.sql(f"ALTER TABLE shared {change}"), cluster.sql(f"ALTER TABLE other {change}")
+    for table in ["shared", "other"]:
+        cluster.sql(f"DROP TABLE {table}"), cluster.sql(f"CREATE TABLE {table} AS SELECT 'x' AS new, 2.5::DOUBLE AS n, 'sales' AS dept")
+    for n, select in enumerate(selects):
+        assert ask(cluster, f"SELECT MAX(pay) FROM v{n}", cluster.tokens["reader"]) == [[1096]], select
+
+
+def test_a_load_to_a_tables_old_name_is_not_told_its_closed_new_one(up):
+    cluster = up("--workers 1")
+    rows, loader = stream_of(pa.record_batch({"n": [1]})), cluster.tokens["loader"]
+    cluster.http("POST", "/v1/tables/t/load?load_id=once", rows, loader)
+    cluster.sql("ALTER TABLE t RENAME TO layoffs"), cluster.sql("REVOKE SELECT ON layoffs FROM PUBLIC")
+    with pytest.raises(Refused, match="was not loaded again") as refusal:
+        cluster.http("POST", "/v1/tables/t/load?load_id=once", rows, loader)
+    assert "layoffs" not in refusal.value.body
+
+
+def test_a_table_that_an_earlier_release_let_be_named_like_a_staging_table_can_be_closed(up):
+    cluster = up("--workers 1")
+    rows, loader = stream_of(pa.record_batch({"n": [1]})), cluster.tokens["loader"]
+    # The key of a staging table is the one way left to such a name.
+    for table in ["x", "closed"]:
+        cluster.http("POST", f"/v1/tables/{table}/load?staging=bay", rows)
+    digest = json.load(cluster.http("GET", "/v1/tables/x%20(loading%20bay)/sources"))["provenance"]["digest"]
+    cluster.sql('REVOKE SELECT ON "x (loading bay)", closed FROM PUBLIC'), cluster.sql('REVOKE SELECT ON "closed (loading bay)" FROM somebody')
+    for sql in ['SELECT n FROM "x (loading bay)"', 'DROP TABLE "x (loading bay)"', 'SELECT n FROM "closed (loading bay)"']:
+        assert "forbidden" in str(ask(cluster, sql, loader))
+    publication = json.dumps({"staging": "bay", "digest": digest, "load_id": "a", "new_files_only": False}).encode()
+    for path, body in [("load?staging=bay", rows), ("publish", publication)]:
+        with pytest.raises(Refused, match="may not read"):
+            cluster.http("POST", f"/v1/tables/x/{path}", body, loader)
+    cluster.sql('ALTER TABLE "x (loading bay)" RENAME TO y')
+    assert "forbidden" in str(ask(cluster, "SELECT n FROM y", loader))
 
 
 def test_a_publication_that_began_before_a_view_was_made_does_not_widen_it(up):

@@ -622,6 +622,27 @@ def test_a_reader_of_the_history_finds_its_latest_rows_or_is_told(up):
     assert "latest rows" in notices[0]
 
 
+def test_an_export_of_the_history_has_its_latest_rows_or_says_so(up):
+    cluster = up(f"{ONE} --coordinators 2")
+    file, first = cluster.folder / "history.parquet", {"BALLPARK_URL": cluster.urls[0]}
+    cluster.sql("SELECT 4242", url=cluster.urls[1])
+
+    def is_exported():
+        done = cluster.run("export", "query_history", file, check=False)
+        return done.returncode == 0 and cluster.duckdb.execute(f"FROM '{file}' WHERE statement = 'SELECT 4242'").fetchall()
+
+    def rows_backed_up():
+        cluster.run("backup", cluster.folder / "backup")
+        return json.loads((cluster.folder / "backup/backup.json").read_text())["tables"][0]["rows"]
+
+    eventually(is_exported, seconds=30)
+    before = rows_backed_up()
+    eventually(lambda: rows_backed_up() > before, seconds=30)
+    cluster.kill("coordinator-1")
+    for what in ["query_history", "SELECT * FROM query_history"]:
+        assert "latest rows" in cluster.run("export", what, file, env=first).stderr
+
+
 def test_a_load_takes_nothing_from_where_a_store_redirects_it(up):
     class Store(http.server.BaseHTTPRequestHandler):
         def do_GET(self):

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::revision::staged_for;
+use crate::revision::{is_staged_by_a_load, staged_for};
 
 /// The group that everybody is in.
 pub const PUBLIC: &str = "public";
@@ -108,7 +108,13 @@ impl Default for Access {
 
 impl Access {
     pub fn readers_of(&self, relation: &str) -> &Grantees {
-        self.readers.get(staged_for(relation)).unwrap_or(&self.default_readers)
+        self.named_readers(relation).unwrap_or(&self.default_readers)
+    }
+
+    /// A staging table has the readers of the table that it is for. One that is only named like that may have its own.
+    fn named_readers(&self, relation: &str) -> Option<&Grantees> {
+        let own = self.readers.get(relation).filter(|_| !is_staged_by_a_load(relation));
+        own.or_else(|| self.readers.get(staged_for(relation)))
     }
 
     /// All the names to which something is given.
@@ -138,14 +144,14 @@ impl Access {
 
     /// A closed table must not open by being renamed. A name that has grants of its own keeps them.
     pub(crate) fn follow_rename(&mut self, old: &str, new: &str) {
-        if let Some(readers) = self.readers.get(old).cloned() {
+        if let Some(readers) = self.named_readers(old).cloned() {
             self.readers.entry(new.into()).or_insert(readers);
         }
     }
 
     /// Grants outlive their tables, so those of the new name may have been meant for another.
     pub fn require_no_new_readers(&self, old: &str, new: &str) -> Result<()> {
-        let (Some(now), Some(then)) = (self.readers.get(old), self.readers.get(new)) else { return Ok(()) };
+        let (Some(now), Some(then)) = (self.named_readers(old), self.readers.get(new)) else { return Ok(()) };
         if now.contains(PUBLIC) || then.is_subset(now) {
             return Ok(());
         }
@@ -177,7 +183,8 @@ impl Access {
                     false => readers.retain(|reader| !grantees.contains(reader)),
                 };
                 for name in relations {
-                    edit(self.readers.entry(name.clone()).or_insert_with(|| self.default_readers.clone()));
+                    let so_far = self.readers_of(name).clone();
+                    edit(self.readers.entry(name.clone()).or_insert(so_far));
                 }
                 if relations.is_empty() {
                     let named =

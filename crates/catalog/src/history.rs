@@ -347,16 +347,21 @@ impl History {
     }
 
     /// For a load that does not say when it began. It may be a repeat, or meant for a new table in the renamed one's place.
-    pub fn require_not_renamed(&self, table: &str, load_id: &str) -> Result<()> {
+    pub fn require_not_renamed(
+        &self,
+        table: &str,
+        load_id: &str,
+        may_read: impl Fn(&str) -> bool,
+    ) -> Result<()> {
         let Some(id) = self.table_loaded(table, load_id, 0) else { return Ok(()) };
         let mut tables = self.latest().tables.values();
         let Some(now) = tables.find(|it| it.id == id && self.receipt(&it.name, load_id).is_some()) else {
             return Ok(());
         };
         let advice = "to load its rows a second time, give them another load id";
+        let now = if may_read(&now.name) { &now.name } else { "called otherwise" };
         let message = format!(
-            "load {load_id} went into {table}, which is now {}; it was not loaded again; {advice}",
-            now.name
+            "load {load_id} went into {table}, which is now {now}; it was not loaded again; {advice}"
         );
         Err(Error::user("table_changed", message))
     }

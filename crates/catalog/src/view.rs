@@ -17,12 +17,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Change, PUBLIC, Snapshot};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
+const MEANING: &str = "-- meaning ";
 
-/// It is stored as one text, in which a comment before the SELECT has the author.
+/// It is stored as one text, in which comments before the SELECT have the author and the meaning.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub struct View {
     pub sql: String,
+    /// The planner's digest of which columns its names stood for when it was made. Earlier releases stored none.
+    pub meaning: Option<u64>,
     author: Author,
     names: OnceLock<BTreeSet<String>>,
 }
@@ -55,7 +58,7 @@ impl View {
             Some(name) => Author::pinned(name, names, snapshot),
             None => Author::Admin,
         };
-        Self { sql, author, names: OnceLock::new() }
+        Self { sql, meaning: None, author, names: OnceLock::new() }
     }
 
     /// Unless it is a loader's, it becomes nobody's, and lends only what its names now stand for.
@@ -116,7 +119,7 @@ impl View {
     /// Pinning a view does not make it another.
     fn identity(&self) -> u64 {
         match self.author() {
-            Some(_) => xxh3_64(String::from(self.clone()).as_bytes()),
+            Some(_) => xxh3_64(String::from(Self { meaning: None, ..self.clone() }).as_bytes()),
             None => xxh3_64(self.sql.as_bytes()),
         }
     }
@@ -157,7 +160,8 @@ fn identity(name: &str, snapshot: &Snapshot) -> Option<u64> {
 }
 
 impl From<View> for String {
-    fn from(View { sql, author, .. }: View) -> Self {
+    fn from(View { sql, meaning, author, .. }: View) -> Self {
+        let sql = meaning.map(|it| format!("{MEANING}{it}\n")).unwrap_or_default() + &sql;
         match author {
             Author::Admin => format!("{BY_AN_ADMIN}{sql}"),
             Author::Pinned(pins) => format!("-- {}\n{sql}", serde_json::json!(pins)),
@@ -174,7 +178,9 @@ impl From<String> for View {
         };
         let recorded = text.strip_prefix(BY_AN_ADMIN).map(|sql| (Author::Admin, sql)).or_else(pinned);
         let (author, sql) = recorded.unwrap_or((Author::Unrecorded, &text));
-        Self { sql: sql.into(), author, names: OnceLock::new() }
+        let meaning = sql.strip_prefix(MEANING).and_then(|rest| rest.split_once('\n'));
+        let (meaning, sql) = meaning.map_or((None, sql), |(digest, sql)| (digest.parse().ok(), sql));
+        Self { sql: sql.into(), meaning, author, names: OnceLock::new() }
     }
 }
 
@@ -190,9 +196,10 @@ mod tests {
 
         let pins = Pins { name: "a\nb".into(), read: [("t".into(), u64::MAX)].into() };
         for author in [Author::Admin, Author::Pinned(pins), Author::Unrecorded] {
-            let view = View { sql: "SELECT '\n' FROM t".into(), author, names: OnceLock::new() };
+            let view =
+                View { sql: "SELECT '\n' FROM t".into(), meaning: Some(7), author, names: OnceLock::new() };
             let again: View = postcard::from_bytes(&postcard::to_stdvec(&view).unwrap()).unwrap();
-            assert_eq!((again.sql, again.author), (view.sql, view.author));
+            assert_eq!((again.sql, again.meaning, again.author), (view.sql, view.meaning, view.author));
         }
     }
 }

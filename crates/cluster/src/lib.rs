@@ -19,7 +19,7 @@ mod upkeep;
 mod witness;
 mod worker;
 
-pub use access::history::HistoryEntry;
+pub use access::history::{HistoryEntry, require_history_columns};
 pub use access::{Caller, Role};
 pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
 pub use coordinator::{Coordinator, CoordinatorOptions};

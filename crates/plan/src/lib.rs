@@ -32,9 +32,9 @@ pub use scalar::{Scalar, widen};
 pub use sql::once::Once;
 pub use sql::order::Outline;
 pub use sql::{
-    Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, check_limits, condition, make_printable,
-    may_name, name_in_sql, names_in, plan, plan_avoiding, plan_cautiously, plan_exactly, quoted,
-    require_writable, spelled, stored_type_named, type_name, wishes, with_units,
+    Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, changed_views, check_limits, condition,
+    make_printable, may_name, name_in_sql, names_in, plan, plan_avoiding, plan_cautiously, plan_exactly,
+    quoted, require_writable, spelled, stored_type_named, type_name, wishes, with_units,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{MOST_NAME_BYTES, NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
-use ballpark_cluster::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
+use ballpark_cluster::{
+    BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
+};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
 use ballpark_storage::{SegmentId, Store};
@@ -156,9 +158,12 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
     tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
-    // Earlier releases allowed some names and time columns that are refused now.
+    // Earlier releases allowed some names, time columns and changes of the history's columns that are refused now.
     let mut names = names.to_vec();
-    for table in tables.iter_mut().filter(|table| require_table_name(&table.definition.name).is_err()) {
+    let is_misnamed = |BackedUpTable { definition: it, .. }: &BackedUpTable| {
+        require_table_name(&it.name).and(require_history_columns(&it.name, Some(&it.schema))).is_err()
+    };
+    for table in tables.iter_mut().filter(|table| is_misnamed(table)) {
         let suffix = if is_staging(&table.definition.name) { "restored" } else { "(restored)" };
         let mut name = format!("{} {suffix}", table.definition.name);
         if require_table_name(&name).is_err() {

@@ -44,6 +44,9 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
             reply => break (coordinator, reply?),
         }
     };
+    if let Some(notice) = reply.headers().get(Export::NOTICE).and_then(|it| it.to_str().ok()) {
+        eprintln!("warning: {notice}");
+    }
     let exporting = async {
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let place = destination.clone();

@@ -356,7 +356,7 @@ pub(super) fn require_intact(statement: &Statement) -> Result<()> {
 }
 
 /// Of whatever is to bear this name. A view has no `columns`.
-pub(crate) fn require_history_columns(name: &str, columns: Option<&SchemaRef>) -> Result<()> {
+pub fn require_history_columns(name: &str, columns: Option<&SchemaRef>) -> Result<()> {
     if name != QUERY_HISTORY {
         return Ok(());
     }

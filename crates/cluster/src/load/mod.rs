@@ -157,7 +157,8 @@ impl Coordinator {
         }
         snapshot.expect_table(&request.table, request.table_id)?;
         if request.table_id.is_none() && request.since.is_none() {
-            history.require_not_renamed(&request.table, &id)?;
+            let may_read = |name: &str| writer.is_none_or(|it| it.may_read(&history.latest().access, name));
+            history.require_not_renamed(&request.table, &id, may_read)?;
         }
         drop(history);
         self.require_hosts(&snapshot)?;
@@ -177,6 +178,7 @@ impl Coordinator {
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
             self.require_writer(request.writer.as_ref(), &request.table)?;
+            self.require_reader(request.writer.as_ref(), &table.name)?;
             before_commit();
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
@@ -224,6 +226,11 @@ impl Coordinator {
     fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
         let now = self.catalog.known();
         writer.map_or(Ok(()), |writer| ballpark_plan::require_writable(table, &writer.sight_of(&now, &now)))
+    }
+
+    /// The key of a staging table may spell the name of a table that an earlier release let be made, with grants of its own.
+    fn require_reader(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
+        writer.map_or(Ok(()), |writer| writer.require_read(&self.catalog.known().access, table))
     }
 
     /// Returns the rows' digest.

@@ -63,6 +63,7 @@ impl Coordinator {
         let table = &self.name_now(table, table_id, (&load_id, id_is_random), Some(writer), &snapshot);
         let publishing = async {
             self.require_hosts(&snapshot)?;
+            self.require_reader(Some(writer), &staging)?;
             let publication = Publication {
                 table_id: snapshot.expect_table(table, table_id)?.map(|table| table.id),
                 table: Definition { name: table.into(), ..snapshot.table(&staging)?.definition() },

@@ -128,16 +128,22 @@ impl BackedUpTable {
 }
 
 /// The views that come to name something closed which they do not lend. A restored view is made of that, and would.
-fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
+/// So would one that reads something closed, once it or a view under it is among those whose meaning has `changed`.
+fn unsound_views(snapshot: &Snapshot, mut changed: BTreeSet<String>) -> BTreeSet<&String> {
     let views = snapshot.views.iter().map(|(name, view)| (name, view, ballpark_plan::names_in(&view.sql)));
     let (views, mut unsound) = (Vec::from_iter(views), BTreeSet::new());
     let is_closed = |name: &String| {
         (snapshot.tables.contains_key(name) || snapshot.views.contains_key(name))
             && !snapshot.access.readers_of(name).contains(PUBLIC)
     };
+    while let Some((name, ..)) =
+        views.iter().find(|(name, _, names)| !changed.contains(*name) && !names.is_disjoint(&changed))
+    {
+        changed.insert((*name).clone());
+    }
     while let Some((name, ..)) = views.iter().find(|(name, view, names)| {
-        !unsound.contains(name)
-            && names.iter().any(|it| unsound.contains(it) || is_closed(it) && !view.lends(it, snapshot))
+        let lends = |it: &str| view.lends(it, snapshot) && !changed.contains(*name);
+        !unsound.contains(name) && names.iter().any(|it| unsound.contains(it) || is_closed(it) && !lends(it))
     }) {
         unsound.insert(*name);
     }
@@ -208,8 +214,10 @@ fn reached_by(views: &BTreeMap<String, String>) -> Vec<(&String, BTreeSet<String
 }
 
 impl Coordinator {
-    pub async fn backup(&self) -> Result<Backup> {
+    pub async fn backup(&self, caller: &Caller) -> Result<Backup> {
         self.snapshot_to_read(false).await?;
+        let known = self.catalog.known();
+        let changed = self.plan_aside(caller, move || Ok(ballpark_plan::changed_views(&known))).await?;
         // The tables must be of the very version that the receipts are of.
         let history = self.catalog.referenced();
         let snapshot = history.latest();
@@ -222,7 +230,7 @@ impl Coordinator {
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names =
             snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staged_by_a_load(name));
-        let unsound = unsound_views(snapshot);
+        let unsound = unsound_views(snapshot, changed);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),
             false => (name.clone(), snapshot.access.readers_of(name).clone()),

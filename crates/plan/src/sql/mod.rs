@@ -19,6 +19,7 @@ mod grouping;
 mod library;
 mod limits;
 mod lookalikes;
+mod meaning;
 pub(crate) mod null_keys;
 pub(crate) mod once;
 pub(crate) mod order;
@@ -52,7 +53,7 @@ pub use limits::{STACK_BYTES, afford_tokens};
 pub use parse::{as_written, make_printable};
 pub use projection::{spelled, wishes};
 pub(crate) use query::{Reference, Typed};
-pub use views::{may_name, names_in, require_writable};
+pub use views::{changed_views, may_name, names_in, require_writable};
 pub use write::{condition, quoted, stored_type_named, with_units};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.

@@ -11,15 +11,15 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{PUBLIC, Snapshot, Table, View, staged_for};
 use ballpark_error::{Error, Result};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion::sql::sqlparser::ast::{self, Visit as _};
 use itertools::Itertools;
 
 use super::definitions::normalize;
 use super::library::Names;
-use super::{barrier, bulk, parse, rules};
+use super::{barrier, bulk, meaning, parse, rules};
 
 const MOST_DEPTH: usize = 8;
 const MOST_USES: usize = 32;
@@ -32,6 +32,10 @@ pub struct Expansions {
     innermost: Option<View>,
     /// Whether that one has named something that its reader may not read.
     has_lent: Rc<Cell<bool>>,
+    /// What that one means now, once it has been planned.
+    meaning: Rc<Cell<Option<u64>>>,
+    /// Whether it names a view, however indirectly, that has come to mean other columns.
+    names_a_changed_one: Rc<Cell<bool>>,
 }
 
 impl Expansions {
@@ -64,8 +68,14 @@ impl Expansions {
         // Nested, since ORDER BY and OFFSET are prepared otherwise in a subquery.
         let statement = parse::view(&view.sql)?;
         let (depth, uses, has_lent) = (self.depth + 1, self.uses.clone(), Rc::<Cell<bool>>::default());
-        let within = Self { depth, uses, innermost: Some(view.clone()), has_lent: has_lent.clone() };
-        let plan = Names::within(Some(snapshot), within).plan(statement).map_err(|error| {
+        let within = Self {
+            depth,
+            uses,
+            innermost: Some(view.clone()),
+            has_lent: has_lent.clone(),
+            ..Self::default()
+        };
+        let plan = Names::within(Some(snapshot), within.clone()).plan(statement).map_err(|error| {
             // The message could name the columns, tables and views that are kept from the reader.
             let error = match has_lent.get() {
                 true => {
@@ -87,8 +97,16 @@ impl Expansions {
             },
             other => other,
         };
+        let has_changed = within.names_a_changed_one.get() || differs(view, within.meaning.get());
+        self.names_a_changed_one.update(|before| before || has_changed);
         if !has_lent.get() {
             return Ok(Arc::new(Expanded(plan)));
+        }
+        if has_changed {
+            let why = "a name in it, or in a view under it, has come to mean another column";
+            let view = if self.depth == 0 { format!("the view {name}") } else { "a view".into() };
+            let message = format!("{view} shares nothing until an admin replaces it: {why}");
+            return Err(Error::user("forbidden", message).into());
         }
         snapshot.require_unchanged_view(name)?;
         Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
@@ -101,6 +119,9 @@ impl Expansions {
             return Ok(plan);
         }
         bulk::check(&plan)?;
+        if self.innermost.is_some() {
+            self.meaning.set(Some(meaning::digest(&plan)?));
+        }
         plan.transform_up_with_subqueries(|node| {
             let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
             let Some(Expanded(view)) = (scan.source.as_ref() as &dyn Any).downcast_ref() else {
@@ -253,15 +274,16 @@ fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
     with_those_above(lending.map(|it| it.0).collect())
 }
 
-/// Before a table's columns are changed. A view's names are bound at each use, so one that has lost its column may come to
-/// mean the outer row's, and a new column may take a name over. A view that merely fails from then on misleads nobody.
+/// Before a table's columns are changed. No view may get another [`meaning`], unless that is the one which it was made with.
+/// A view that merely fails from then on misleads nobody.
 pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snapshot) -> Result<()> {
     let mut altered = snapshot.clone();
     altered.tables.insert(table.name.clone(), Arc::new(Table { schema: columns.clone(), ..table.clone() }));
     let (mut names, mut rest) = (vec![&table.name], snapshot.views.iter().collect_vec());
     while let Some(below) = names.pop() {
         for (name, view) in rest.extract_if(.., |(_, view)| may_name(view, below)) {
-            if bindings(view, snapshot).zip(bindings(view, &altered)).is_some_and(|(now, then)| now != then) {
+            let meanings = meaning_of(view, snapshot).zip(meaning_of(view, &altered));
+            if meanings.is_some_and(|(now, then)| now != then && view.meaning != Some(then)) {
                 let view = if snapshot.may_read(name) { format!("the view {name}") } else { "a view".into() };
                 let advice = "replace or drop that first, and in it write each column with its table";
                 return Err(Error::user(
@@ -275,23 +297,22 @@ pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snap
     Ok(())
 }
 
-/// The columns of outer rows that it names, each time, and those that it joins by. `None` if it cannot be planned.
-fn bindings(view: &View, snapshot: &Snapshot) -> Option<Vec<String>> {
-    let within = Expansions { innermost: Some(view.clone()), ..Expansions::default() };
-    let plan = Names::within(Some(snapshot), within).plan(parse::view(&view.sql).ok()?).ok()?;
-    let mut found = Vec::new();
-    let note = |node: &LogicalPlan| {
-        if let LogicalPlan::Join(join) = node {
-            found.push(join.on.iter().map(|(left, right)| format!("{left} = {right}")).join(" AND "));
-        }
-        node.apply_expressions(|whole| {
-            whole.apply(|part| {
-                found.extend(matches!(part, Expr::OuterReferenceColumn(..)).then(|| part.to_string()));
-                Ok(TreeNodeRecursion::Continue)
-            })
-        })
-    };
-    plan.apply_with_subqueries(note).ok().map(|_| found)
+/// `None` if it cannot be planned.
+pub fn meaning_of(view: &View, snapshot: &Snapshot) -> Option<u64> {
+    let within =
+        Expansions { innermost: Some(view.clone()), uses: Rc::new(1.into()), ..Expansions::default() };
+    Names::within(Some(snapshot), within.clone()).plan(parse::view(&view.sql).ok()?).ok()?;
+    within.meaning.get()
+}
+
+/// The views that have come to mean other columns than they were made with.
+pub fn changed_views(snapshot: &Snapshot) -> BTreeSet<String> {
+    let changed = snapshot.views.iter().filter(|(_, view)| differs(view, meaning_of(view, snapshot)));
+    changed.map(|(name, _)| name.clone()).collect()
+}
+
+fn differs(view: &View, now: Option<u64>) -> bool {
+    view.meaning.zip(now).is_some_and(|(then, now)| then != now)
 }
 
 struct Expanded(LogicalPlan);

@@ -13,8 +13,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRe
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
+use ballpark_catalog::QUERY_HISTORY;
 use ballpark_cluster::{Caller, Coordinator};
 use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
@@ -31,7 +32,7 @@ use tokio::task::spawn_blocking;
 use super::load::from_json;
 use super::{Authenticated, Refusal, sql_body};
 use crate::earshot::Earshot;
-use crate::gateway::{Gateway, check_sql};
+use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_sql};
 use crate::precision::Precision;
 use crate::seal::Seal;
 use crate::text::changes_tables;
@@ -87,6 +88,11 @@ pub enum Export {
     Sql(String),
 }
 
+impl Export {
+    /// The header that says what the file may lack.
+    pub const NOTICE: &str = "ballpark-notice";
+}
+
 /// It may block.
 type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
@@ -107,8 +113,10 @@ pub async fn export(
             format!("SELECT * FROM {}", ballpark_plan::quoted(&view))
         }
         Export::Table(table) => {
+            let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;
             let rows = rows_of(&gateway.coordinator, &table, &caller);
-            return reply(gateway.audit(&caller, "export", &table).of(rows).await?, &caller);
+            let rows = gateway.audit(&caller, "export", &table).of(rows).await?;
+            return Ok(with_notice(reply(rows, &caller)?, is_behind));
         }
         Export::Sql(sql) if changes_tables(&sql) => {
             let refusal = Error::user("bad_sql", "export a SELECT");
@@ -119,7 +127,15 @@ pub async fn export(
     };
     let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
-    reply((schema, Box::new(whole.into_pieces())), &caller)
+    let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));
+    Ok(with_notice(reply((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
+}
+
+fn with_notice(mut reply: Response, is_history_behind: bool) -> Response {
+    if is_history_behind {
+        reply.headers_mut().insert(Export::NOTICE, HeaderValue::from_static(HISTORY_IS_BEHIND));
+    }
+    reply
 }
 
 async fn rows_of(

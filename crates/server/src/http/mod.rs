@@ -219,7 +219,11 @@ async fn backup(
 ) -> Result<Json<Backup>, Refusal> {
     let listing = async {
         caller.require(Role::Admin, "back up")?;
-        gateway.coordinator.backup().await
+        // A backup must not make that table: a cluster that has one keeps it in place of any that is restored.
+        if gateway.coordinator.catalog.known().tables.contains_key(ballpark_catalog::QUERY_HISTORY) {
+            gateway.coordinator.gather_history().await;
+        }
+        gateway.coordinator.backup(&caller).await
     };
     Ok(Json(gateway.audit(&caller, "backup", "").of(listing).await?))
 }

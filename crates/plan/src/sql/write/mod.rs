@@ -104,7 +104,7 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let sql =
         if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
     let view = View::new(sql.clone(), views::names_in(&sql), snapshot);
-    let view = match view {
+    let mut view = match view {
         _ if statement.starts_with(View::OF_ANOTHER_AUTHOR) => view.disowned(snapshot),
         _ if statement.starts_with(View::OF_AN_UNKNOWN_AUTHOR) => view.distrusted(snapshot),
         view => view,
@@ -114,6 +114,9 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let mut with_it = snapshot.clone();
     std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), view.clone());
     exactly(parse::parse(&sql)?, &with_it)?;
+    view.meaning = views::meaning_of(&view, &with_it);
+    // A statement that was stopped in that planning must not store a view with no meaning.
+    ballpark_memory::carry_on()?;
     let outcome = format!("created {name}");
     Ok(Write::Define { change: Change::CreateView { name, view, or_replace: *or_replace }, outcome })
 }
