@@ -1,6 +1,7 @@
 """A name stands for what DuckDB takes it for, and no clause is dropped. Otherwise the query is refused."""
 
 import pytest
+from harness import Refused
 from test_security import ask
 from test_sql import FLAGS, rows_or_refusal
 from test_types import check_both_paths
@@ -240,3 +241,28 @@ def test_a_cast_does_not_hide_a_key_that_looks_like_an_order_by(staff):
         sql = f"SELECT id, boss, {key} FROM emp GROUP BY 1, 2, 3 ORDER BY {order}, 1"
         staff.check(sql, ordered=True)
         staff.check(sql, ordered=True, without=["estimates"])
+
+
+def test_no_change_misses_what_a_query_finds_by_the_same_capitals(up):
+    cluster = up("--workers 1")
+    cluster.load("Зарплата", 'SELECT 1 AS id, 40 AS "Âge", 41 AS âge')
+    cluster.load("t", 'SELECT 1 AS id, 40 AS "Âge"')
+    for sql in [
+        "REVOKE SELECT ON t, public.Зарплата FROM PUBLIC",
+        "CREATE TABLE IF NOT EXISTS Зарплата (id BIGINT)",
+        "CREATE TABLE Зарплата AS SELECT 1 AS id",
+        "CREATE VIEW Зарплата AS SELECT 1 AS id",
+        "DROP TABLE IF EXISTS Зарплата",
+        "ALTER TABLE t RENAME TO Зарплата",
+        "ALTER TABLE t ADD COLUMN IF NOT EXISTS Âge BIGINT",
+        "ALTER TABLE t DROP COLUMN IF EXISTS Âge",
+        "ALTER TABLE t RENAME COLUMN id TO Âge",
+        'UPDATE "Зарплата" SET Âge = 99',
+    ]:
+        with pytest.raises(Refused, match="without quotes"):
+            cluster.sql(sql)
+    cluster.sql("INSERT INTO t SELECT id, Âge FROM Зарплата")
+    cluster.sql('UPDATE t SET "Âge" = Âge + 1 WHERE Âge = 40')
+    assert cluster.sql("SELECT Âge FROM t") == [[41], [41]]
+    cluster.sql('REVOKE SELECT ON "Зарплата" FROM PUBLIC')
+    assert not isinstance(ask(cluster, "SELECT * FROM Зарплата", cluster.tokens["reader"]), list)

@@ -34,7 +34,8 @@ pub use sql::order::Outline;
 pub use sql::{
     Avoided, Barrier, STACK_BYTES, afford_tokens, as_written, changed_views, check_limits, condition,
     make_printable, may_name, name_in_sql, names_in, plan, plan_avoiding, plan_cautiously, plan_exactly,
-    quoted, require_writable, spelled, stored_type_named, type_name, wishes, with_units,
+    quoted, require_same_relation, require_writable, spelled, stored_type_named, type_name, wishes,
+    with_units,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

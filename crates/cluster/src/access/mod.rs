@@ -24,7 +24,7 @@ pub(crate) fn plan(caller: &Caller, avoided: &Avoided, sql: &str, snapshot: &Sna
     }
     caller.require_not_shut_out(snapshot.latest_access())?;
     ballpark_plan::afford_tokens(sql)?;
-    match statements::plan(caller, snapshot.latest_access(), sql)? {
+    match statements::plan(caller, snapshot, sql)? {
         Some(statement) => Ok(statement),
         None => {
             let statement = ballpark_plan::plan_avoiding(avoided, sql, snapshot)?;

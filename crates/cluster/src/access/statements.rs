@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use ballpark_catalog::{Access, AccessChange, PUBLIC, Setting};
+use ballpark_catalog::{Access, AccessChange, PUBLIC, Setting, Snapshot};
 use ballpark_error::{Error, Result};
-use ballpark_plan::Statement;
+use ballpark_plan::{Statement, require_same_relation};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
 use itertools::Itertools;
 
 use super::caller::may_be_the_same;
@@ -25,8 +25,8 @@ const SETTINGS: [(&str, Setting); 4] = [
 ];
 
 /// `None` for any other statement.
-pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statement>> {
-    let words = words(sql);
+pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<Statement>> {
+    let (access, words) = (snapshot.latest_access(), words(sql));
     let words: Vec<_> = words.iter().map(String::as_str).collect();
     let change = match words[..] {
         ["show", "grants"] => return grants(caller, access).map(Some),
@@ -37,6 +37,9 @@ pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statem
     };
     caller.require(Role::Admin, "change grants or settings")?;
     let change = change.ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))?;
+    if let AccessChange::Grant { .. } = change {
+        require_same_relations(sql, snapshot)?;
+    }
     match &change {
         // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
         AccessChange::Grant { grantees, .. } if grantees.iter().any(|it| it == "all") && !quotes_all(sql) => {
@@ -80,20 +83,29 @@ pub fn lists_projections(sql: &str) -> bool {
 }
 
 fn quotes_all(sql: &str) -> bool {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
-    tokens.contains(&Token::make_word("all", Some('"')))
+    tokens(sql).contains(&Token::make_word("all", Some('"')))
+}
+
+fn require_same_relations(sql: &str, snapshot: &Snapshot) -> Result<()> {
+    tokens(sql).into_iter().try_for_each(|token| match token {
+        Token::Word(word) => require_same_relation(&word.into_ident(Span::empty()), snapshot),
+        _ => Ok(()),
+    })
+}
+
+fn tokens(sql: &str) -> Vec<Token> {
+    Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default()
 }
 
 /// Unquoted words are in lower case.
 fn words(sql: &str) -> Vec<String> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
     let word = |token| match token {
         Token::Whitespace(_) | Token::SemiColon => None,
         Token::Word(word) if word.quote_style.is_some() => Some(word.value),
         Token::SingleQuotedString(text) => Some(text),
         other => Some(other.to_string().to_lowercase()),
     };
-    tokens.into_iter().filter_map(word).collect()
+    tokens(sql).into_iter().filter_map(word).collect()
 }
 
 fn grant(may_read: bool, words: &[&str]) -> Option<AccessChange> {

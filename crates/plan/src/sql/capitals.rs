@@ -2,9 +2,13 @@
 //!
 //! A definition puts those in lower case, so `CREATE TABLE Été` makes `été`. DataFusion leaves them, and so finds a column that a
 //! file calls `Été`. A query is read DataFusion's way first, and the other way only if that makes no sense.
+//! So a change must not take such a name its own way where a query would find something by it.
 
 use std::ops::ControlFlow;
 
+use arrow::datatypes::Schema;
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart, Query, Select,
     SelectItem, SelectItemQualifiedWildcardKind, Statement, TableAlias, TableFactor, TableWithJoins,
@@ -20,6 +24,25 @@ pub fn lowered(statement: &mut Statement) -> Option<Statement> {
     let mut lowered = names.has_some.then(|| statement.clone())?;
     _ = lowered.visit(&mut Names { changes: true, ..names });
     Some(lowered)
+}
+
+/// Refuses a name by which a change would miss the table or view that a query finds.
+pub fn require_same_relation(name: &Ident, snapshot: &Snapshot) -> Result<()> {
+    require_one_reading(name, |it| snapshot.tables.contains_key(it) || snapshot.views.contains_key(it))
+}
+
+/// The same for one of these columns.
+pub fn require_same_column(name: &Ident, columns: &Schema) -> Result<()> {
+    require_one_reading(name, |it| columns.index_of(it).is_ok())
+}
+
+fn require_one_reading(name: &Ident, exists: impl Fn(&str) -> bool) -> Result<()> {
+    let (in_a_query, here) = (name.value.to_ascii_lowercase(), normalize(name));
+    if name.quote_style.is_some() || in_a_query == here || !exists(&in_a_query) {
+        return Ok(());
+    }
+    let message = format!("without quotes, {name} would be \"{here}\" here; write that, or \"{in_a_query}\"");
+    Err(Error::user("bad_sql", message))
 }
 
 struct Names {

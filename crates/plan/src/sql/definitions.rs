@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::capitals::require_same_relation;
 use super::library::column_types;
 use super::shorthand::{is_hugeint, text_of};
 use super::views::{names_in, require_writable};
@@ -45,8 +46,10 @@ pub fn name_in_sql(text: &str) -> Option<String> {
 
 /// The table or view that a statement creates, changes or drops, if the snapshot's viewer may.
 pub fn target(name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
-    let name = table_name(name)?;
-    require_writable(&name, snapshot).map(|()| name)
+    let table = table_name(name)?;
+    require_writable(&table, snapshot)?;
+    let mut last = name.0.last().and_then(|part| part.as_ident()).into_iter();
+    last.try_for_each(|it| require_same_relation(it, snapshot)).map(|()| table)
 }
 
 pub fn normalize(ident: &Ident) -> String {

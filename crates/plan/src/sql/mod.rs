@@ -47,6 +47,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::{ExactPlan, Source, Statement};
 pub use barrier::Barrier;
+pub use capitals::require_same_relation;
 pub use definitions::name_in_sql;
 pub use definitions::type_name;
 pub use limits::{STACK_BYTES, afford_tokens};

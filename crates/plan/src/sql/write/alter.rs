@@ -14,6 +14,7 @@ use itertools::Itertools;
 use super::formulas::{expressions, stored_type_named};
 use super::rows::{unchanged, writable};
 use super::{quoted, require_same, unsupported};
+use crate::sql::capitals::require_same_column;
 use crate::sql::definitions::{declared, normalize, target};
 use crate::sql::shorthand::text_of;
 use crate::sql::views::require_same_bindings;
@@ -37,6 +38,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
         columns.iter().position(|(field, _)| *field.name() == normalize(name)).ok_or_else(unknown)
     };
     for operation in &alter.operations {
+        columns_named(operation).into_iter().try_for_each(|name| require_same_column(name, &table.schema))?;
         match operation {
             AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. }
                 if column_def.options.is_empty() =>
@@ -88,6 +90,17 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
         known_matches: HashMap::new(),
         condition: None,
     }))
+}
+
+fn columns_named(operation: &AlterTableOperation) -> Vec<&Ident> {
+    match operation {
+        AlterTableOperation::AddColumn { column_def, .. } => vec![&column_def.name],
+        AlterTableOperation::DropColumn { column_names, .. } => column_names.iter().collect(),
+        AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
+            vec![old_column_name, new_column_name]
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// The interval, with `seconds` after each number that has no unit, since that is what it means. Earlier releases took such

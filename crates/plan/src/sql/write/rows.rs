@@ -248,8 +248,9 @@ pub fn writable<'a>(name: &ObjectName, snapshot: &'a Snapshot) -> Result<&'a Arc
 }
 
 pub fn column_of(table: &Table, name: &ObjectName) -> Result<usize> {
-    let name =
-        name.0.iter().filter_map(|part| part.as_ident()).map(crate::sql::definitions::normalize).join(".");
+    let parts = name.0.iter().filter_map(|part| part.as_ident());
+    parts.clone().try_for_each(|part| crate::sql::capitals::require_same_column(part, &table.schema))?;
+    let name = parts.map(crate::sql::definitions::normalize).join(".");
     let unknown = |_| {
         Error::user("unknown_column", format!("{} has no column {name}; DESCRIBE lists them", table.name))
     };
