@@ -424,3 +424,35 @@ def test_a_table_whose_key_has_a_very_long_name_is_restored(up):
     cluster.run("backup", folder := cluster.folder / "backup")
     assert "no shard key" in restored.run("restore", folder).stderr
     assert restored.sql("SELECT * FROM t") == [[1]]
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_an_undo_replays_rows_that_repair_has_moved_since_they_were_replaced(up, is_retired):
+    cluster = up("--workers 4 --copies 2 --partitions 1 --coordinator-flag=--away-seconds=2")
+    cluster.load("t", ids(0, 1000))
+    [(replaced, holders)] = copies_by_segment(cluster).items()
+    cluster.load("t", ids(5000, 5010), "--load-id mistake --replace")
+    cluster.sql("DELETE FROM t WHERE id = 7")
+    lost = set()
+    for name in holders:
+        cluster.kill(name)
+        lost.add(name)
+        if is_retired:
+            cluster.run("retire", name)
+        eventually(lambda: len(copies_by_segment(cluster)[replaced] - lost) >= 2, 120)
+        eventually(lambda: not any(table["short_of_copies"] for table in status(cluster)["tables"]), 120)
+    cluster.run("undo", "t", "mistake")
+    assert count(cluster) == 999
+
+
+@pytest.mark.apart
+def test_a_table_is_restored_whose_record_of_files_is_larger_than_a_batch_may_be(up):
+    cluster, restored = up("--workers 1"), up("--workers 1 --coordinator-flag=--memory=5000")
+    cluster.load("t", ids(0, 10))
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["checksum"]
+    listed["tables"][0]["files"] = {f"/{'x' * 4000}/{n}.csv": "1" for n in range(68_000)}
+    (folder / "backup.json").write_text(json.dumps(listed))
+    restored.run("restore", folder)
+    assert count(restored) == 10

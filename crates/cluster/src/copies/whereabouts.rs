@@ -167,6 +167,20 @@ impl Coordinator {
         }
     }
 
+    /// Segments of any snapshot, with the workers that have them now.
+    pub(crate) async fn locate(
+        &self,
+        segments: Vec<Arc<Stored>>,
+        latest: &Arc<Snapshot>,
+    ) -> Vec<Arc<Stored>> {
+        let departed = segments.iter().filter(|stored| latest.segment(stored.info.id).is_none());
+        self.whereabouts
+            .clone()
+            .search(self.peers.clone(), latest.clone(), departed.cloned().collect())
+            .await;
+        segments.iter().map(|stored| self.whereabouts.of(stored, latest)).collect()
+    }
+
     /// The file of a segment of any snapshot.
     pub async fn file_of(&self, stored: &Arc<Stored>) -> Result<Bytes> {
         let fetch = async |latest: &Snapshot| {

@@ -87,15 +87,13 @@ impl Coordinator {
         Without { load, start, before, others }: Without<'_>,
         table: &Table,
         history: &History,
-        now: &Snapshot,
+        now: &Arc<Snapshot>,
     ) -> Result<Segments> {
         let versions: Vec<_> = [start].into_iter().chain(others.iter().map(|it| it.version)).collect();
         if replay.done.is_empty() || !versions.starts_with(&replay.done) {
             (replay.done, replay.segments) = (vec![start], last_seen(before.keys(), history)?);
         }
-        let with =
-            |segments: &Segments| Table { segments: segments.values().cloned().collect(), ..table.clone() };
-        let own = with(&last_seen(&load.loaded, history)?);
+        let own = self.with_segments(table, &last_seen(&load.loaded, history)?, now).await;
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
@@ -109,7 +107,7 @@ impl Coordinator {
                 {
                     return Err(too_late("its rows have been corrected since"));
                 }
-                let rest = with(&replay.segments);
+                let rest = self.with_segments(table, &replay.segments, now).await;
                 let hit = self.examine(&rest, &rewrite, &mut matches, now, &delivery).await?;
                 let changed = last_seen(apart.iter().flatten(), history)?;
                 let matched: u64 = hit.iter().map(|stored| matches[&stored.info.id]).sum();
@@ -130,6 +128,12 @@ impl Coordinator {
             replay.done.push(revision.version);
         }
         Ok(replay.segments.clone())
+    }
+
+    /// Repair goes on copying segments that have left the table, and the catalog does not say where to.
+    async fn with_segments(&self, table: &Table, segments: &Segments, now: &Arc<Snapshot>) -> Table {
+        let located = self.locate(segments.values().cloned().collect(), now).await;
+        Table { segments: located.into_iter().collect(), ..table.clone() }
     }
 }
 
