@@ -15,7 +15,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use ballpark_catalog::{Provenance, staged_for};
-use ballpark_cluster::{Import, LoadRequest, Loaded, Publish, Role, Rows};
+use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows};
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Places, Reading};
 use futures::StreamExt;
@@ -99,7 +99,9 @@ async fn load(
     let mut reader = ipc::Reader::new(body);
     let reading = async {
         caller.require(Role::Loader, "load")?;
-        let (request, schema) = (request(table.clone(), options)?, reader.schema().await?);
+        let request = request(table.clone(), options)?;
+        let restores = request.load_id.as_ref().is_some_and(|id| id.starts_with(Backup::LOAD_ID));
+        let schema = reader.schema(restores && caller.role == Role::Admin).await?;
         let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
         let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
         Ok(LoadRequest { schema, files: files.unwrap_or_default(), ..request })

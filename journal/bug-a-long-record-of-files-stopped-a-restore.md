@@ -1,0 +1,15 @@
+# A long record of files stopped a restore
+
+**How it showed.** A table that had been loaded from files whose names came to over 256 MiB, or some 1.5 million of them, was backed up without a word. `restore` stopped at it: "a batch is over 256 MiB".
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** The record goes in the schema of the restoring load, which had the limit of any batch.
+
+**Fix.** That one message of an admin's restore may have 1 GiB.
+
+**Test.** `test_a_table_is_restored_whose_record_of_files_is_larger_than_a_batch_may_be` in `tests/defects/test_operations.py`.
+
+**Cost.** The coordinator holds the record several times over while it restores it. The limit is four times as high, and not gone.
+
+**Who tried to break it.** Nobody yet.
