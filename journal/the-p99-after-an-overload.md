@@ -25,3 +25,9 @@ Both runs also had 10 s in which answers were under 70% of that capacity.
 
 **A slow cluster does not recover in 15 s.** The scenario itself, on seed 15101, had a capacity of 2.7 a second on this host. The 256 queries that [are served and not shed](admission-control.md#limits) are then over 90 s of work.
 197 were left 15 s after the overload, and 26 of the next 49 queries were refused. Nothing was changed for that: a shorter queue would refuse 200 analysts who ask at once, and a query that has begun is never given up.
+
+At `5e9fd2e`, on seed 1, with a priority above every other program's on its cores, the capacity was 3.0 a second. Shedding began three quarters through the overload, and 52 of the 78 queries after it were not answered.
+Two of the six windows were under 70% too, at 2.1 and 1.7 a second. Below about 2.2 a second no rule could pass: the queue then never reaches 256 in the 60 s, and such a queue is promised its turn, oldest first.
+Between that and 9 a second, the queue would have to step aside much sooner, and into a backlog that does not itself refuse anybody. That was not tried.
+
+**Test.** `test_a_slow_cluster_answers_at_once_15_s_after_an_overload` in `tests/defects/test_overload.py` is expected to fail.

@@ -62,3 +62,15 @@ def test_K05_a_burst_has_its_first_lines_in_a_second_while_other_programs_fill_t
             other.kill()
             other.wait()
     assert not late
+
+
+@pytest.mark.xfail(strict=False, reason="the first 256 are served, and take such a cluster minutes")
+def test_a_slow_cluster_answers_at_once_15_s_after_an_overload(start):
+    cluster = start("--workers 1 --partitions 4 --layout fixed")
+    cluster.load("t", ROWS.format(20_000), "--shard-key id")
+    dear = "SELECT AVG(levenshtein(repeat(s, 3), repeat(reverse(s), 3))) FROM t"
+    queries = [Query(cluster, dear) for _ in range(300)]
+    time.sleep(15)
+    assert cluster.last(dear, until=0.01, seconds=5)["state"] != "failed"
+    for query in queries:
+        query.disconnect()

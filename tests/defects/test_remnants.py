@@ -628,3 +628,17 @@ def test_a_table_is_made_where_postgresql_would_make_it(up, statements):
     with postgres(up("--workers 1")) as db:
         for statement in statements:
             db.execute(statement)
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_load_counts_once_after_a_backup_by_an_earlier_releases_command(up):
+    cluster, restored = up("--workers 1"), up("--workers 1")
+    file = cluster.load("t", "SELECT range AS id FROM range(100)", "--load-id nightly")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["checksum"], listed["starts"], listed["tables"][0]["receipts"]
+    (folder / "backup.json").write_text(json.dumps(listed))
+    if "counts twice" not in restored.run("restore", folder).stderr:
+        pytest.fail("the restore gave no warning")
+    restored.run("load", "t", file, "--load-id", "nightly")
+    assert count(restored) == 100

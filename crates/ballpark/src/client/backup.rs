@@ -153,7 +153,14 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 /// tables may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
-    let Backup { mut tables, views, admins_views, projections, mut closed, access, .. } = read_list(dir)?;
+    let Backup { mut tables, views, admins_views, projections, mut closed, access, starts, .. } =
+        read_list(dir)?;
+    if starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
+        let harm = "a load that is in it counts twice if it is sent again";
+        eprintln!(
+            "warning: an earlier release's command made this backup, without the ids of the loads; {harm}"
+        );
+    }
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
