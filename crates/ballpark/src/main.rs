@@ -2,6 +2,7 @@
 
 use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use ballpark::client::printable_lines;
@@ -70,13 +71,17 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn on_threads(threads: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
+    // To detach a thread that is just ending can crash glibc, so none ends meanwhile.
+    static DETACHING: Mutex<()> = Mutex::new(());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.on_thread_stop(|| drop(DETACHING.lock()));
     runtime.thread_stack_size(ballpark_plan::STACK_BYTES);
     // Threads that block take jobs in turn, so a few jobs a second would keep dozens alive, each with its memory.
     let runtime =
         runtime.worker_threads(threads).thread_keep_alive(Duration::from_millis(200)).enable_all().build()?;
     let outcome = runtime.block_on(command);
     // Whatever still blocks a thread has nobody left to report to.
+    let _detaching = DETACHING.lock();
     runtime.shutdown_background();
     outcome
 }

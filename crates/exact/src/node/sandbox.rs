@@ -78,7 +78,9 @@ impl Condition {
     fn close(&self) {
         self.closed.get_or_init(Instant::now);
         self.closing.cancel();
-        if let Some(runtime) = self.runtime.lock().take() {
+        // This detaches the threads, which can crash glibc if one is just ending. So each waits for this lock before it ends.
+        let mut held = self.runtime.lock();
+        if let Some(runtime) = held.take() {
             runtime.shutdown_background();
         }
     }
@@ -202,6 +204,7 @@ impl Sandbox {
                 }
             })
             .on_thread_stop(move || {
+                drop(leaving.runtime.lock());
                 leaving.threads.leave();
                 leaving.present.fetch_sub(1, Relaxed);
             })

@@ -9,6 +9,7 @@ pub(crate) mod parquet;
 pub(crate) mod sniff;
 pub(crate) mod values;
 
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -119,14 +120,24 @@ impl Iterator for FileReader {
     }
 }
 
+/// They are joined though their results are not wanted. To detach a thread that is just ending can crash glibc.
+struct Threads<T>(VecDeque<thread::JoinHandle<T>>);
+
+impl<T> Drop for Threads<T> {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
 /// Only a reader that has seen every quote knows where a row of text ends, so one thread cuts a file into batches. Each
 /// is then parsed on a thread of its own.
 fn in_parallel<T: Send + 'static>(
     mut cut: impl FnMut() -> Result<Option<T>>,
     parse: impl Fn(T) -> Result<RecordBatch> + Send + Sync + 'static,
 ) -> impl Iterator<Item = Result<RecordBatch>> {
-    let (parse, mut parsing) = (Arc::new(parse), std::collections::VecDeque::new());
+    let (parse, mut parsing) = (Arc::new(parse), Threads(VecDeque::new()));
     std::iter::from_fn(move || {
+        let Threads(parsing) = &mut parsing;
         while parsing.len() < BATCHES_AHEAD {
             let (Some(rows), parse) = (cut().transpose(), parse.clone()) else { break };
             match rows {

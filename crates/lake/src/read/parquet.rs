@@ -197,7 +197,13 @@ impl ParquetFile {
                     .map_err(unreadable)?;
             // It ends when its batches are no longer wanted. If it panics its columns are missed, which is an error.
             let (sender, receiver) = sync_channel(BATCHES_AHEAD);
-            thread::spawn(move || reader.try_for_each(|part| sender.send(part)));
+            // To detach a thread that is just ending can crash glibc, so it begins only after that.
+            let (start, started) = sync_channel::<()>(0);
+            thread::spawn(move || {
+                _ = started.recv();
+                reader.try_for_each(|part| sender.send(part))
+            });
+            drop(start);
             decoded.push(receiver);
         }
         let promised = rows.iter().map(|rows| rows.end - rows.start).sum();

@@ -1,0 +1,16 @@
+# A thread that was detached as it ended crashed its node
+
+**How it showed.** A coordinator that had had no fault for 23 s died of a segmentation fault in `pthread_detach`, in `flicker` on seed 17401.
+
+**Found by.** The checker of promises.
+
+**Cause.** glibc reads a thread's descriptor after marking it detached (its bug 19951). If the thread ends in between, it has freed that. Closing an exact attempt's sandbox told all its threads to end and detached them at once. So did every process at its exit.
+
+**Fix.** Those threads wait, before they end, until they have been detached. A reader of Parquet begins only after that, and the parsers of a text that has failed are joined.
+Two threads are left as they were, since a moment's delay is not enough to meet them: a sandbox's watcher, which outlives it by 0.1 s, and one that has just retired for being idle.
+
+**Test.** `test_no_thread_ends_while_it_is_being_detached` in `tests/defects/test_runaways.py`, which makes each detaching slow.
+
+**Cost.** A load of text that fails waits for the few batches that are being parsed.
+
+**Who tried to break it.** Nobody yet.
