@@ -10,6 +10,6 @@
 
 **Test.** `test_a_long_statement_is_not_planned_again_*` in `tests/defects/test_liveness.py`. `test_H06_*` is unchanged.
 
-**Cost.** Such a statement gets no projection made for it, and does not count as a reader of one, so one that only such statements read may be dropped.
+**Cost.** Such a statement gets no projection made for it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it found that [short statements can be as slow](bug-cancelled-statements-were-planned-again.md). The limit has been 256 KiB since.

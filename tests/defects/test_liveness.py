@@ -286,6 +286,28 @@ def test_a_long_statement_is_not_planned_again_once_it_has_ended(start):
     assert seconds() - before < 0.5
 
 
+def test_short_statements_that_are_slow_to_plan_are_not_planned_again_long_after_their_cancels(start):
+    cluster = start("--workers 2 --copies 1")
+    cluster.load("t", ROWS.format(300000))
+    cluster.sql(f"CREATE VIEW v AS {LONG_LIST.replace('SUM(x)', '*')}")
+    cluster.pause("worker-1")
+    streams = [cluster.updates(f"SELECT SUM(x + {n}) FROM v") for n in range(5)]
+    for stream in streams:
+        assert next(update for update in stream if update["state"] != "running")["state"] == "waiting"
+    for stream in streams:
+        stream.close()
+    time.sleep(1)
+    assert "coordinator-0" not in busy_nodes(cluster)
+
+
+def test_a_long_statement_that_is_quick_to_plan_gets_its_projection(up):
+    cluster = up("--workers 2")
+    cluster.load("e", "SELECT i AS id, (hash(i) % 1000000)::BIGINT AS k, i % 100 AS x FROM range(3000000) r(i)", "--shard-key id")
+    cluster.load("p", "SELECT i AS id, i AS k, i % 7 AS v FROM range(1000000) r(i)", "--shard-key id")
+    sql = f"SELECT v, SUM(x) FROM e JOIN p ON e.k = p.k GROUP BY 1 /* {'x' * 40000} */"
+    eventually(lambda: cluster.sql(sql) and cluster.sql("SHOW PROJECTIONS"))
+
+
 def test_H07_abandoned_plans_hold_up_nobody(start):
     """A reader who sends queries that are slow to plan, and leaves, keeps no thread from others."""
     cluster = start("--workers 1")

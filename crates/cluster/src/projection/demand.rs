@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Projection, ProjectionDefinition, Snapshot};
+use ballpark_error::Error;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -17,9 +18,12 @@ use tokio::time::{sleep, timeout};
 use super::advisor::{repeats, serves};
 use crate::Coordinator;
 use crate::copies::{blocking, with};
+use crate::task::thread_time;
 
-/// An IN list of this length takes a few hundredths of a second to plan.
-const MOST_SQL_BYTES: usize = 32 << 10;
+/// An IN list of this length takes a few tenths of a second to plan.
+const MOST_SQL_BYTES: usize = 256 << 10;
+/// In each study, of the processor. A cancelled query's work must end within 2 s, and a study may begin after one.
+const TIME_FOR_THE_CANCELLED: Duration = Duration::from_millis(500);
 const STUDY_EVERY: Duration = Duration::from_secs(1);
 /// In each such period. Of more queries than this, the latest stand for all.
 const MOST_STUDIED: usize = 32;
@@ -66,6 +70,7 @@ struct Asked {
     sql: String,
     cpu: Duration,
     read: Vec<Arc<Projection>>,
+    was_cancelled: bool,
 }
 
 pub(crate) struct Demand {
@@ -87,14 +92,14 @@ impl Demand {
         }
     }
 
-    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration) {
-        // It would be planned again for its wishes, after its client has left and where no cancel reaches.
+    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration, was_cancelled: bool) {
+        // It would be planned again for its wishes, long after its client has left.
         if sql.len() > MOST_SQL_BYTES {
             return;
         }
         if self.is_studied {
             let mut asked = self.asked.lock();
-            asked.push_front(Asked { sql: sql.into(), cpu, read });
+            asked.push_front(Asked { sql: sql.into(), cpu, read, was_cancelled });
             asked.truncate(MOST_STUDIED);
         }
     }
@@ -163,9 +168,23 @@ impl Coordinator {
 
 fn wishes(asked: &VecDeque<Asked>, snapshot: &Snapshot) -> Vec<(ProjectionDefinition, Wanted)> {
     let repeats = |table: &str, columns: &[&String]| repeats(snapshot, table, columns);
-    let mut all = Vec::new();
-    for Asked { sql, cpu, read } in asked {
-        let wishes = ballpark_plan::wishes(sql, snapshot, &repeats).unwrap_or_default();
+    let (began, spent) = (Instant::now(), thread_time().unwrap_or_default());
+    // The first clock is far cheaper to read.
+    let in_time = move || match began.elapsed() > TIME_FOR_THE_CANCELLED
+        && thread_time()? > spent + TIME_FOR_THE_CANCELLED
+    {
+        true => Err(Error::user("cancelled", "the query was cancelled")),
+        false => Ok(()),
+    };
+    let (mut all, mut planned) = (Vec::new(), HashMap::new());
+    // The cancelled come first, and the latest of them.
+    for Asked { sql, cpu, read, was_cancelled } in asked.iter().sorted_by_key(|it| !it.was_cancelled) {
+        let plan = || ballpark_plan::wishes(sql, snapshot, &repeats);
+        let wishes = planned.entry((sql, was_cancelled)).or_insert_with(|| match was_cancelled {
+            true => in_time().and_then(|()| ballpark_memory::overseen(in_time, plan)),
+            false => plan(),
+        });
+        let wishes = wishes.clone().unwrap_or_default();
         let seconds = cpu.as_secs_f64() / wishes.len() as f64;
         all.extend(wishes.into_iter().map(|wish| {
             let unserved = f64::from(!read.iter().any(|it| serves(&it.definition, &wish)));

@@ -1,6 +1,7 @@
 //! The task that carries a query to its end, whichever way it goes, and accounts for it.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -172,12 +173,21 @@ impl Run {
         }
         let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
+        let was_dropped = AtomicBool::new(true);
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
             if !matches!(reading, Reading::Exact(plan) if !plan.wants_a_projection) {
-                coordinator.projections.demand.note(&sql, reading.projections(), analysis.cpu());
+                let was_cancelled = was_dropped.load(Relaxed);
+                coordinator.projections.demand.note(
+                    &sql,
+                    reading.projections(),
+                    analysis.cpu(),
+                    was_cancelled,
+                );
             }
         });
-        let ending = match self.converge(reading, &mut analysis).await {
+        let converged = self.converge(reading, &mut analysis).await;
+        was_dropped.store(false, Relaxed);
+        let ending = match converged {
             Err(error) if outgrew_memory(&error) && !matches!(reading, Reading::Exact(_)) => {
                 Ending::Exact(self.start_again_exactly("it has outgrown the memory for them").await?)
             }

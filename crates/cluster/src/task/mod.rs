@@ -31,6 +31,7 @@ pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
 use self::partitioned::Range;
 use self::shuffle::{Errand, Findings, Traffic};
+pub(crate) use self::worker::thread_time;
 pub use self::worker::{Tasks, routes};
 use crate::fairness::Share;
 use crate::pool::Priority;

@@ -270,7 +270,7 @@ async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
 }
 
 /// Time on the processor. Wall time would make tasks shrink on a crowded host, and crowd it more.
-pub(super) fn thread_time() -> Result<Duration> {
+pub(crate) fn thread_time() -> Result<Duration> {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).map_err(Error::bug)
 }
 
