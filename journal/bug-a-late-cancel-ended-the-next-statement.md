@@ -14,7 +14,7 @@ Neither can do harm by being late, so they are repeated for up to ten minutes wh
 **Cost.** Two requests between coordinators take the place of one, so a cancel is not passed between this release and an earlier one. Only 256 cancels wait for over a second, since any stranger can send one.
 A statement that the paused coordinator had not yet read is spared too.
 
-**Who tried to break it.** A second engineer, who did not write it, cancelled with a wrong secret, 400 times just before a statement, with the connection's coordinator paused for up to 7 s, with a third paused or dead, and after 1,200 strangers' cancels. No wrong statement ended. A cancel was lost in two cases. One is new: the coordinator that passes it on is paused too, while the first answer waits for it. In the other, a dead coordinator let strangers' cancels keep all 256 places, and the connection's own was then paused.
+**Who tried to break it.** A second engineer, who did not write it, cancelled with a wrong secret, 400 times just before a statement, with the connection's coordinator paused for up to 7 s, with a third paused or dead, and after 1,200 strangers' cancels. No wrong statement ended. A cancel was lost in two cases. One is new: the coordinator that passes it on is paused too, while the first answer waits for it. In the other, a dead coordinator let [strangers' cancels keep all 256 places](bug-strangers-cancels-took-every-place.md), and the connection's own was then paused.
 An answer that was long on its way is now asked for again: `test_a_cancel_outlasts_a_pause_*`.
 
 A second engineer, who did not write it, paused the coordinator that passes it on for 0.15, 1 and 6 s. Each cancel ended its statement, and a statement that began during such a pause was spared.

@@ -1,9 +1,11 @@
 """What comes in, goes out or is joined at the edge of what its format or its memory allows."""
 
+import contextlib
 import datetime
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlparse
 
 import ballpark
@@ -162,6 +164,31 @@ def test_a_cancel_that_is_passed_on_to_a_paused_coordinator_ends_its_own_stateme
     cluster.resume("coordinator-0")
     eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 30)
     assert b"C57014" in wire.receive(b"E")
+
+
+def test_strangers_cancels_take_no_place_from_one_that_waits_for_a_paused_coordinator(up):
+    """The first coordinator is killed and stays dead, so a stranger's cancel never learns that it is nobody's."""
+    cluster = up("--workers 1 --coordinators 3")
+    cluster.kill("coordinator-0")
+    cluster.urls = cluster.urls[1:]
+    wire = Wire(cluster)
+    wire.send(b"Q", ENDLESS.encode() + b"\0")
+    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status").read().decode())
+
+    def cancel_nothing(number):
+        with socket.create_connection(wire.there, timeout=60) as other, contextlib.suppress(ConnectionError):
+            other.sendall(struct.pack("!iiii", 16, 80877102, number << 20, number))
+            other.recv(1)
+
+    with ThreadPoolExecutor(100) as pool:
+        list(pool.map(cancel_nothing, range(400)))
+    cluster.pause("coordinator-1")
+    wire.cancel()
+    time.sleep(2)
+    cluster.resume("coordinator-1")
+    with wire.socket, wire.replies:
+        eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 30)
+        assert b"C57014" in wire.receive(b"E")
 
 
 def test_rare_spellings_mean_what_they_do_in_duckdb(up):

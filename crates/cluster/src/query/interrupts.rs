@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Peers, Request, Router};
 use futures::future::{ready, select_ok};
+use hmac::{Hmac, Mac};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -26,8 +28,10 @@ use crate::Coordinator;
 /// How long a cancel waits for a coordinator that is silent.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// Any stranger can send one. So only these many wait for longer than their clients do.
+/// Any stranger can send one. So only these many wait for longer than their clients do, and only if their keys were issued.
 static MAY_OUTSTAY: Semaphore = Semaphore::const_new(256);
+/// The bits of a connection's number by which any coordinator knows such a key. The others are random.
+const SIGNATURE: i32 = (1 << 20) - 1;
 
 /// It needs no token, since only the connection's client knows the secret.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,6 +115,20 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
+    /// The key for a new connection that has this random secret.
+    pub fn issue_interrupt(&self, secret: Vec<u8>) -> Interrupt {
+        self.signed(Interrupt { connection: rand::random_range(SIGNATURE + 1..i32::MAX), secret })
+    }
+
+    fn signed(&self, Interrupt { connection, secret }: Interrupt) -> Interrupt {
+        let random = connection & !SIGNATURE;
+        let mac = Hmac::<Sha256>::new_from_slice(&self.catalog.secret()).expect("a key may have any length");
+        let mac = mac.chain_update("interrupt").chain_update(random.to_le_bytes()).chain_update(&secret);
+        let digest = mac.finalize().into_bytes();
+        let signature = i32::from_le_bytes(std::array::from_fn(|at| digest[at])) & SIGNATURE;
+        Interrupt { connection: random | signature, secret }
+    }
+
     pub fn interruptible(&self, key: Interrupt) -> Interruptible {
         Interruptible { connections: self.queries.connections.clone(), key }
     }
@@ -124,10 +142,11 @@ impl Coordinator {
         if others.is_empty() {
             return;
         }
+        let was_issued = self.signed(key.clone()) == key;
         let passing = tokio::spawn(async move {
-            let place = MAY_OUTSTAY.try_acquire();
+            let place = was_issued.then(|| MAY_OUTSTAY.try_acquire().ok()).flatten();
             let asked = others.iter().map(|other| Box::pin(pass_on(&peers, other, &key, held_until)));
-            _ = timeout(if place.is_ok() { LONGEST_WAIT } else { PATIENCE }, select_ok(asked)).await;
+            _ = timeout(if place.is_some() { LONGEST_WAIT } else { PATIENCE }, select_ok(asked)).await;
         });
         _ = timeout(PATIENCE, passing).await;
     }

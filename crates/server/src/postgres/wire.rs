@@ -87,7 +87,7 @@ pub async fn greet(
 
     let mut client = client.map_codec(|bounded| bounded.codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
-    let key = Interrupt { connection: rand::random_range(1..i32::MAX), secret: secret.to_bytes().into() };
+    let key = server.gateway.coordinator.issue_interrupt(secret.to_bytes().into());
     client.set_pid_and_secret_key(key.connection, secret);
     let mut parameters = DefaultServerParameterProvider::default();
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));

@@ -1,0 +1,15 @@
+# Strangers' cancels took every place
+
+**How it showed.** While a coordinator was dead, 256 cancels with made-up keys each waited ten minutes for it. A real one was then lost if its connection's coordinator was paused for over a second.
+
+**Found by.** The engineer who tried to break [the fix that caused it](bug-a-late-cancel-ended-the-next-statement.md).
+
+**Cause.** Only a connection's own coordinator could tell a real key from a made-up one.
+
+**Fix.** Twenty bits of a key are a signature, which any coordinator can check. A cancel without it is passed on for a second, and takes no place. A user who can sign in can still fill them, with real keys.
+
+**Test.** `test_strangers_cancels_take_no_place_*` in `tests/defects/test_edges.py`.
+
+**Cost.** To whoever has the catalog's secret, as a worker does, a key has 43 random bits in place of 63.
+
+**Who tried to break it.** Nobody yet.
