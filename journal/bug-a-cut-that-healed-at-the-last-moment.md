@@ -12,8 +12,8 @@
 
 **Cost.** Those queries are refused, and go to another coordinator or come again. A read that takes over 0.2 s asks each member once more.
 
-**What is left.** The waits before a first line have no deadline over them all. In `nested` on seed 7919, a query that came 1.5 s after a cut had healed met a witness that was paused a second later, and had no line for 1.5 s.
-Its neighbours had theirs 0.1 s after that. One deadline for all was not tried, since it would also refuse every query of a catalog that is only slow. No test has made this happen again.
+**What was left.** The waits before a first line had no deadline over them all. In `nested` on seed 7919, a query that came 1.5 s after a cut had healed met a witness that was paused a second later, and had no line for 1.5 s.
+Its neighbours had theirs 0.1 s after that. [That is mended](bug-waits-that-added-up-before-a-first-line.md).
 
 **Who tried to break it.** A second engineer, who did not write it, made 38 cuts of 0.3 to 1.6 s under 760 queries. Cuts of up to 0.6 s refused none, and most longer ones one or two more of
 20 than before. But six queries, asked half a second into a cut of 1.3 to 1.4 s on busy cores, still waited 1.51 to 1.52 s.

@@ -6,10 +6,11 @@
 
 **Cause.** A coordinator cannot tell a worker that turns it away from one that is down, and the runbook did not say that this release has a new protocol.
 
-**Fix.** Only in words: the refusal says that the workers need the same release, and the runbook says to stop all nodes. Two attempts to name the mismatch failed. Neither the calls
-to those workers nor their pulses came back as `protocol_mismatch`, perhaps because their older credentials end the handshake first. Nothing is lost by the attempt at a rolling upgrade.
+**Fix.** The old workers do not know the authority of a coordinator's certificate, so no call to them gets far enough to learn their protocol, and two attempts that way failed. But they call the coordinator all the time.
+So a node that turns away a call in another protocol logs that, and a coordinator that hears too few workers begins its refusal with it. `cluster restart` names the protocol too. `status` still shows such workers as down.
+The runbook says to stop all nodes. Nothing is lost by the attempt at a rolling upgrade.
 
-**Test.** None in the suite, which has no other release to start. The tester's script was run with a build of `255d56e`, before the fix and after.
+**Test.** `test_a_coordinator_whose_workers_are_of_another_release_*` in `tests/defects/test_catalog.py`, which makes such a call itself.
 
 **Cost.** None.
 

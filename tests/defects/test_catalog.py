@@ -1,5 +1,6 @@
 """Catalogs that are old, empty or damaged, and the mirrors that they catch up from."""
 
+import base64
 import contextlib
 import copy
 import ctypes
@@ -9,6 +10,8 @@ import os
 import shutil
 import signal
 import socket
+import ssl
+import struct
 import subprocess
 import threading
 import time
@@ -864,6 +867,71 @@ def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
         with pytest.raises(psycopg.Error):
             db.execute("SELECT COUNT(*) FROM t")
         assert time.monotonic() - began < 1.5
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("dead, paused", [(WORKERS[:2], []), (WORKERS[:1], WORKERS[1:])], ids=["too_few", "witnesses"])
+def test_a_coordinator_that_has_lapsed_has_a_first_line_or_a_refusal_in_time(up, dead, paused):
+    """With one worker dead it makes up for the lapse in a second, and by then the witnesses of a new snapshot are paused.
+    A busy machine only adds to the wait, so the shortest of a few is judged."""
+    waits = []
+    while len(waits) < 4 and min(waits, default=1.5) >= 1.5:
+        cluster = up("--workers 3 --coordinators 2 --layout fixed")
+        cluster.load("t", ids(0, 1000))
+        cluster.pause("coordinator-0")
+        cluster.sql("CREATE VIEW v AS SELECT 1", url=cluster.urls[1])
+        for name in ["coordinator-1", *dead]:
+            cluster.kill(name)
+        time.sleep(1.5)
+        pausing = threading.Timer(0.8, lambda: [cluster.pause(name) for name in paused])
+        cluster.resume("coordinator-0")
+        began = time.monotonic()
+        pausing.start()
+        try:
+            next(cluster.updates("SELECT COUNT(*) FROM t"))
+        except Refused as refusal:
+            assert "catalog_unavailable" in refusal.body
+        waits.append(time.monotonic() - began)
+        pausing.join()
+        cluster.down()
+    assert min(waits) < 1.5, waits
+
+
+def call_in_another_protocol(cluster, port):
+    """One request in HTTP/2, with a worker's key."""
+    keys, tls = cluster.dir / "credentials", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # OpenSSL reads only the first version of PKCS #8.
+    seed = base64.b64decode("".join((keys / "node.key").read_text().splitlines()[1:-1]))[16:48]
+    key = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed).decode()
+    (cluster.folder / "key").write_text(f"-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n")
+    tls.load_verify_locations(keys / "authority.pem"), tls.load_cert_chain(keys / "node.pem", cluster.folder / "key")
+    tls.set_alpn_protocols(["h2"])
+    fields = {":method": "POST", ":scheme": "http", ":authority": "a", ":path": "/ballpark.Node/announce", "ballpark-protocol": "9"}
+    headers = b"".join(bytes([0, len(name), *name.encode(), len(value), *value.encode()]) for name, value in fields.items())
+    settings, request = struct.pack("!IBI", 4, 0, 0), struct.pack("!IBI", len(headers) << 8 | 1, 5, 1) + headers
+    with tls.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=30), server_hostname="ballpark") as link:
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + settings + request)
+        frames = link.makefile("rb")
+        while (head := frames.read(9))[3] != 1:
+            frames.read(int.from_bytes(head[:3]))
+
+
+def test_a_coordinator_whose_workers_are_of_another_release_names_the_protocol(up):
+    """Such workers cannot be called, but they call."""
+    cluster = up("--workers 2 --coordinators 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("worker-0"), cluster.kill("worker-1"), cluster.kill("coordinator-1"), cluster.pause("coordinator-0")
+    time.sleep(1.5)
+    cluster.resume("coordinator-0")
+
+    def names_it():
+        call_in_another_protocol(cluster, cluster.nodes["coordinator-0"]["port"])
+        with pytest.raises(Refused, match="catalog_unavailable") as refusal:
+            count(cluster)
+        return 'asked in version "9"' in json.loads(refusal.value.body)["error"]["message"]
+
+    eventually(names_it, 30)
+    assert "another release" in cluster.log("coordinator-0")
 
 
 def test_H25_members_that_answer_and_have_no_leader_do_not_keep_a_client_in_silence(cut, up):  # noqa: F811

@@ -30,5 +30,6 @@ pub use lease::Lease;
 pub use link::Traffic;
 pub use peers::Peers;
 pub use router::Router;
+pub use server::recent_mismatch;
 pub use stages::StageHost;
 pub use wire::Request;

@@ -3,13 +3,14 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -30,6 +31,24 @@ const KEEPALIVE: Duration = Duration::from_secs(120);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 /// Accepting fails when file descriptors run out, and trying again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Workers call each coordinator more often than this.
+const MISMATCH_IS_RECENT_FOR: Duration = Duration::from_secs(15);
+
+/// When a node of another release last called this process, and what to say of that.
+static LAST_MISMATCH: Mutex<Option<(Instant, String)>> = Mutex::new(None);
+
+/// Such a node may not even accept this one's certificate, and so seems to be down. Only its own calls give it away.
+pub fn recent_mismatch() -> Option<String> {
+    LAST_MISMATCH.lock().clone().filter(|(at, _)| at.elapsed() < MISMATCH_IS_RECENT_FOR).map(|(_, why)| why)
+}
+
+fn note_mismatch(refusal: &Status) {
+    let why = format!("this node has turned away one of another release: {}", refusal.message());
+    if recent_mismatch().is_none() {
+        tracing::warn!("{why}");
+    }
+    *LAST_MISMATCH.lock() = Some((Instant::now(), why));
+}
 
 struct Server {
     router: Arc<Router>,
@@ -100,6 +119,7 @@ impl Server {
         request: http::Request<Incoming>,
     ) -> Result<http::Response<Body>, Infallible> {
         if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
+            note_mismatch(&mismatch);
             return Ok(mismatch.into_http());
         }
         if let Some(attempt) = stages::attempt_of(request.headers()) {

@@ -457,18 +457,23 @@ async fn require_workers(cluster: &Manifest) -> Result<()> {
     let (peers, began) = (Peers::new(&Credentials::load(cluster.credentials())?), Instant::now());
     let mut silent: Vec<_> = cluster.with_role(Role::Worker).collect();
     loop {
-        let answers = silent.iter().map(async |worker| {
-            matches!(timeout(ANSWER_WITHIN / 5, peers.ping(&worker.address())).await, Ok(Ok(())))
-        });
+        let answers =
+            silent.iter().map(async |worker| timeout(ANSWER_WITHIN / 5, peers.ping(&worker.address())).await);
         let answers = join_all(answers).await;
-        silent =
-            silent.into_iter().zip(answers).filter_map(|(it, answers)| (!answers).then_some(it)).collect();
+        let mut failures = answers.iter().flatten().filter_map(|answer| answer.as_ref().err());
+        let mismatch = failures.find(|error| error.code == "protocol_mismatch").cloned();
+        silent = silent
+            .into_iter()
+            .zip(answers)
+            .filter(|(_, it)| !matches!(it, Ok(Ok(()))))
+            .map(|(it, _)| it)
+            .collect();
         if silent.iter().map(|worker| &worker.host).collect::<HashSet<_>>().len() <= hosts_to_spare(cluster) {
             return Ok(());
         }
         if began.elapsed() > ANSWER_WITHIN {
             let message = format!("{} does not answer, so a coordinator might not come back", silent[0].name);
-            return Err(Error::transient("nodes_stopped", message));
+            return Err(mismatch.unwrap_or(Error::transient("nodes_stopped", message)));
         }
         tokio::time::sleep(FAIL_WITHIN).await;
     }

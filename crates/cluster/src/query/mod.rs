@@ -280,9 +280,15 @@ impl Coordinator {
     ) -> impl Future<Output = Result<Query>> + use<> {
         let room = self.queries.planner.room_for(&request.sql);
         let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
-        let id = request.load_id.clone();
+        let (id, is_resumed) = (request.load_id.clone(), request.resume.is_some());
         async move {
             let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
+            if is_resumed && statement::is_change(&statement) {
+                return Err(Error::user(
+                    "bad_request",
+                    "a change cannot be resumed; look whether it took effect",
+                ));
+            }
             self.prepare(statement, id.as_deref(), &caller).await
         }
     }
@@ -340,11 +346,12 @@ impl Coordinator {
     }
 
     async fn newest_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+        let asked = Instant::now();
         let snapshot = self.snapshot_to_read(may_leave).await?;
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
             return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
         }
-        self.reserve_number(snapshot.version).await;
+        self.reserve_number(snapshot.version, asked).await;
         Ok(snapshot)
     }
 }

@@ -82,6 +82,19 @@ impl Query {
     }
 }
 
+pub(super) fn is_change(statement: &Statement) -> bool {
+    match statement {
+        Statement::ExplainAnalyze(inner) => is_change(inner),
+        other => matches!(
+            other,
+            Statement::Write(_)
+                | Statement::CreateTable { .. }
+                | Statement::DropTable { .. }
+                | Statement::Access(_)
+        ),
+    }
+}
+
 impl Coordinator {
     pub(super) async fn prepare(
         &self,

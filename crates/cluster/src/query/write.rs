@@ -47,12 +47,6 @@ impl Run {
         timeout: Option<Duration>,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
-        if self.request.resume.is_some() {
-            return Err(Error::user(
-                "bad_request",
-                "a change cannot be resumed; look whether it took effect",
-            ));
-        }
         let coordinator = self.coordinator.clone();
         let commits = Arc::new(AtomicBool::new(matches!(write, Write::Define { .. })));
         let changing = self.change(write, timeout, &commits, has_client);

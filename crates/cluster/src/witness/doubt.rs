@@ -237,6 +237,27 @@ impl Coordinator {
         }
     }
 
+    /// Returns, after so long at the soonest, if a lapse has yet to be made up for and workers are silent. Nothing else
+    /// ends the wait so soon: a catalog that is only slow, or a coordinator that is starting, is waited for.
+    pub(super) async fn held_up_by_silent_workers(&self, after: Duration) -> Error {
+        sleep(after).await;
+        loop {
+            if self.has_caught_up() && !self.catalog.standing().is_confirmed() {
+                let snapshot = self.catalog.known();
+                let is_silent = |worker: &&Worker| !worker.retiring && self.peers.is_silent(&worker.address);
+                let silent = snapshot.workers.values().filter(is_silent).take(MOST_NAMED);
+                let names = silent.map(|worker| &worker.name).join(", ");
+                if !names.is_empty() {
+                    let message = format!(
+                        "this coordinator has yet to make sure that the catalog is current, and has no answer from {names}; try again"
+                    );
+                    return Error::transient("catalog_unavailable", message);
+                }
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
     async fn make_sure(&self) -> Result<()> {
         let vouched_for = async {
             sleep(TRY_AGAIN_AFTER).await;
@@ -510,5 +531,6 @@ fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
         "this coordinator cannot tell that the catalog is current until more workers answer; start {names} with this same release, \
          or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
     );
-    Error::transient("catalog_unavailable", message)
+    let mismatch = ballpark_transport::recent_mismatch().map(|mismatch| format!("{mismatch}. Until then "));
+    Error::transient("catalog_unavailable", mismatch.unwrap_or_default() + &message)
 }

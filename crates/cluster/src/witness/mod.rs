@@ -52,6 +52,8 @@ const PLANNED_RESTART_TAKES: Duration = Duration::from_secs(60);
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
 const MARK_WITHIN: Duration = Duration::from_millis(200);
+/// A client goes elsewhere after 1.5 s of silence. The waits for its snapshot end by this time, to leave some for planning.
+const FIRST_LINE_WITHIN: Duration = Duration::from_millis(1300);
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
 /// A large mirror is left alone for so many times as long as it took to read.
 const SCRUB_PAUSES: u32 = 200;
@@ -249,6 +251,14 @@ impl Coordinator {
     /// The snapshot for a client to read, with every change that has been acknowledged. One that `may_leave` is told
     /// sooner of a catalog that has no leader, and can ask another coordinator.
     pub async fn snapshot_to_read(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+        tokio::select! {
+            biased;
+            snapshot = self.read_snapshot(may_leave) => snapshot,
+            refusal = self.held_up_by_silent_workers(FIRST_LINE_WITHIN), if may_leave => Err(refusal),
+        }
+    }
+
+    async fn read_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
         let read = || self.catalog.latest_in_a_hurry(!may_leave);
         let (snapshot, recalled) = tokio::join!(read(), self.recall_marks());
         let mut snapshot = snapshot?;
@@ -266,9 +276,10 @@ impl Coordinator {
 
     /// Comes before a version's number is shown, so that it never goes to other rows if the catalog loses it. The
     /// witnesses are given a moment to mirror it. But an answer does not depend on them, so if they cannot, whoever is in
-    /// reach notes the number.
-    pub(crate) async fn reserve_number(&self, version: u64) {
-        self.offer_to_witnesses(version).await;
+    /// reach notes the number. The longer ago that the snapshot was `asked` for, the shorter that moment is.
+    pub(crate) async fn reserve_number(&self, version: u64, asked: Instant) {
+        let left = FIRST_LINE_WITHIN.saturating_sub(MARK_WITHIN + asked.elapsed());
+        let _ = timeout(left, self.offer_to_witnesses(version)).await;
         let Witnesses { witnessed, marked, .. } = &self.witnesses;
         if witnessed.load(Relaxed).max(marked.load(Relaxed)) < version {
             let _ = timeout(MARK_WITHIN, self.mark_shown(version)).await;
