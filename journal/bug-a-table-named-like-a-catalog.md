@@ -16,5 +16,5 @@
 
 The same tester found that `CREATE TABLE version (..)` was taken for a call of `version()`, and refused. A name after `TABLE` or `INTO` no longer is: `test_a_table_may_be_named_like_a_function`.
 
-A second engineer, who did not write it, found that quotes, `IF NOT EXISTS` and a view hold. `public.version (..)`, `WITH version(a)` and `AS version(a)` are still refused.
-`test_a_table_is_made_where_*` in `tests/defects/test_remnants.py` is expected to fail.
+A second engineer, who did not write it, found that quotes, `IF NOT EXISTS` and a view hold. `public.version (..)`, `WITH version(a)` and `AS version(a)` were still refused.
+Those are no longer taken for calls either, and the same test has them. Nobody has tried to break that yet.

@@ -16,4 +16,4 @@
 
 The same tester found that outside UTC, JDBC's `setTimestamp` meets [the refusal of a bare text with an offset](bug-an-offset-was-dropped-beside-a-timestamp.md). That stays, since the driver
 sends no type, and either reading of the offset is wrong for some column. [The guide](../docs/clients.md#postgresql) says what to write.
-Nor can psycopg pass a list to `= ANY(..)`; no fix was tried for that. `test_a_parameter_that_drivers_send_*` in `tests/defects/test_remnants.py` is expected to fail for both.
+`test_a_parameter_that_drivers_send_*` in `tests/defects/test_remnants.py` is expected to fail for it. Nor could psycopg pass a list to `= ANY(..)`, which [is mended](bug-a-list-was-taken-for-one-text.md).

@@ -1,11 +1,13 @@
 """What a driver, psql or a browser sends is what is run, and it is run once."""
 
 import datetime
+import decimal
 import http.server
 import json
 import re
 import shutil
 import threading
+import uuid
 
 import ballpark
 import psycopg
@@ -13,7 +15,7 @@ import pyarrow as pa
 import pytest
 from harness import Refused
 from playwright.sync_api import sync_playwright
-from test_security import ONE, postgres
+from test_security import ONE, postgres, stream_of
 
 
 def test_sql_that_is_not_utf8_is_refused(up):
@@ -313,6 +315,84 @@ def test_a_read_only_transaction_changes_nothing(up):
     assert cluster.sql("SELECT n FROM t") == [[2]]
 
 
+def test_set_transaction_says_whether_changes_are_refused(up):
+    cluster = up(ONE)
+    with postgres(cluster, cluster.token) as db:
+        db.execute("BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            db.execute("CREATE TABLE t (n INTEGER)")
+        db.execute("SET TRANSACTION READ WRITE; CREATE TABLE t (n INTEGER); COMMIT")
+        db.execute("SET TRANSACTION READ ONLY")
+        db.execute("INSERT INTO t VALUES (1)")
+
+
+@pytest.mark.parametrize("mark", ["%t", "%b"])
+def test_a_list_may_be_the_parameter_of_any_and_all(up, mark):
+    cluster, day = up(ONE), datetime.date(2026, 1, 1)
+    texts = ["a", "", "NULL", 'b "c", {d}', "e\\'); --", " é "]
+    rows = [(n, text, day + datetime.timedelta(n), decimal.Decimal(n) / 4) for n, text in enumerate(texts)] + [(None,) * 4]
+    cluster.duckdb.execute("CREATE TABLE rows (n BIGINT, s TEXT, d DATE, x DECIMAL(9, 2))")
+    cluster.duckdb.executemany("INSERT INTO rows VALUES (?, ?, ?, ?)", rows)
+    cluster.load("t", "FROM rows")
+    with postgres(cluster, cluster.token) as db:
+        for column, values in zip("nsdx", zip(*rows)):
+            for items in [[], [None], values[:1], values[1:3], values[2:6], values[3:]]:
+                some = sum(item is not None for item in items)
+                others = 0 if None in items else 6 - some if items else 7
+                for test, wanted in [(f"{column}=ANY({mark})", some), (f"{column} <> ALL ({mark})", others), (f"NOT {column} = ANY({mark})", others)]:
+                    assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test}", [list(items)]).fetchall() == [(wanted,)], (test, items)
+        assert db.execute(f"SELECT COUNT(*) FROM t WHERE n = ANY({mark})", [list(range(-5000, 5000, 2))]).fetchall() == [(3,)]
+        for wrong in [[[1], [2]], 1, "{1,}", '{"1"2}', "{1) OR (true}"]:
+            with pytest.raises(psycopg.Error):
+                db.execute(f"SELECT COUNT(*) FROM t WHERE n = ANY({mark})", [wrong])
+        assert db.execute(f"DELETE FROM t WHERE n = ANY({mark}) AND s <> {mark}", [[0, 1, 2**40], "a"]).rowcount == 1
+
+
+def test_a_list_is_not_taken_for_one_text(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT unnest(['a', 'b', 'c']) AS s")
+    with postgres(cluster, cluster.token) as db:
+        for test, items in [("NOT IN %s", ["a", "b"]), ("NOT IN /* */ %s", ("a", "b")), ("NOT IN (%s)", [1, 2]), ("<> %s", [1, 2])]:
+            with pytest.raises(psycopg.errors.SyntaxError, match="ANY"):
+                db.execute(f"DELETE FROM t WHERE s {test}", [items])
+        assert db.execute("SELECT SUM(POSITION(lower(s) IN %s)) FROM t WHERE s IN (%s, %s)", ["{abc}", "a", "b"]).fetchall() == [(5,)]
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE t", "CREATE TABLE u (n INTEGER)", "GRANT SELECT ON t TO someone", "INSERT INTO t VALUES (1)"])
+def test_no_change_is_run_again_by_its_resume_token(up, change):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    token = cluster.last(change)["resume"]
+    cluster.sql("CREATE TABLE IF NOT EXISTS t (n INTEGER)")
+    with pytest.raises(Refused, match="cannot be resumed"):
+        cluster.last(change, resume=token)
+    cluster.sql("SELECT * FROM t")
+
+
+def test_a_publication_with_a_misspelt_field_is_refused(up):
+    cluster, key = up(ONE), "0123456789ab"
+    cluster.sql("CREATE TABLE t AS SELECT 'old' AS s")
+    cluster.http("POST", f"/v1/tables/t/load?staging={key}", stream_of(pa.record_batch({"s": ["new"]})))
+    staged = json.load(cluster.http("GET", f"/v1/tables/t%20(loading%20{key})/sources"))["provenance"]
+    body = {"staging": key, "digest": staged["digest"], "load_id": key, "new_files_only": False}
+    with pytest.raises(Refused, match="unknown field"):
+        cluster.http("POST", "/v1/tables/t/publish", body | {"replace": "All"})
+    cluster.http("POST", "/v1/tables/t/publish", body | {"replacing": "All"})
+    assert cluster.sql("SELECT s FROM t") == [["new"]]
+
+
+@pytest.mark.parametrize("mark", ["%t", "%b"])
+def test_a_span_a_time_of_day_and_a_uuid_may_be_parameters(up, mark):
+    cluster, key, noon = up(ONE), uuid.UUID(int=0xABC << 100), datetime.datetime(2026, 1, 1, 12)
+    cluster.sql(f"CREATE TABLE t AS SELECT '{key}' AS id, TIMESTAMP '{noon}' AS a, TIMESTAMP '{noon}' + INTERVAL 25 HOUR AS b")
+    with postgres(cluster, cluster.token) as db:
+        for span in [datetime.timedelta(*parts) for parts in [(0,), (1, 3600), (1, 3600, 1), (-2, 5, 7), (400,), (0, 86399, 999999)]]:
+            asked = db.execute(f"SELECT a + {mark}, b - a >= {mark} FROM t", [span, span])
+            assert asked.fetchall() == [(noon + span, datetime.timedelta(hours=25) >= span)]
+        for test, value in [("id", key), ("a::TIME", noon.time())]:
+            assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test} = {mark}", [value]).fetchall() == [(1,)]
+
+
 def test_a_table_may_be_named_like_a_function(up):
     cluster = up(ONE)
     with postgres(cluster, cluster.token) as db:
@@ -320,6 +400,9 @@ def test_a_table_may_be_named_like_a_function(up):
         db.execute("INSERT INTO version (id) VALUES (1)")
         assert db.execute("SELECT id FROM version").fetchall() == [(1,)]
         assert "PostgreSQL" in db.execute("SELECT version()").fetchone()[0]
+        db.execute("INSERT INTO public.version (id) VALUES (2)")
+        for sql in ["WITH version(a) AS (SELECT id FROM public.version) SELECT SUM(a) FROM version", "SELECT SUM(a) FROM version AS version(a)"]:
+            assert db.execute(sql).fetchall() == [(3,)]
 
 
 def test_a_table_that_is_named_like_a_catalog_is_not_taken_for_an_empty_one(up):

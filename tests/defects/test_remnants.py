@@ -571,8 +571,10 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     expect(rows == [[1]], rows)
 
 
-@pytest.mark.xfail(raises=psycopg.Error)
-@pytest.mark.parametrize("condition, value", [("at = %s", "2026-01-01 10:00:00+01"), ("n = ANY(%s)", [1, 2])])
+@pytest.mark.parametrize(
+    "condition, value",
+    [pytest.param("at = %s", "2026-01-01 10:00:00+01", marks=pytest.mark.xfail(raises=psycopg.Error)), ("n = ANY(%s)", [1, 2])],
+)
 def test_a_parameter_that_drivers_send_is_read(up, condition, value):
     """The first is what JDBC's `setTimestamp` sends outside UTC."""
     cluster = up("--workers 1")
@@ -618,7 +620,6 @@ def test_a_query_that_was_right_before_a_fix_refused_its_kind_is_answered(up, sq
     expect_an_answer(cluster, sql)
 
 
-@pytest.mark.xfail(raises=(psycopg.errors.ReadOnlySqlTransaction, psycopg.errors.FeatureNotSupported))
 @pytest.mark.parametrize(
     "statements",
     [["BEGIN READ ONLY", "SET TRANSACTION READ WRITE", "CREATE TABLE t (n INTEGER)"], ["CREATE TABLE public.version (n INTEGER)"]],

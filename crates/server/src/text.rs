@@ -2,7 +2,7 @@
 //! putting values in the place of parameters. Both must tell code from strings and comments, so both go
 //! through the planner's own tokenizer.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use ballpark_error::{Error, Result};
@@ -12,6 +12,8 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::gateway::check_length;
 
+/// What follows IN, for a list that is empty.
+pub const NO_ITEMS: &str = "SELECT NULL WHERE false";
 /// Of a DECIMAL.
 const MOST_DIGITS: usize = 38;
 
@@ -59,6 +61,59 @@ pub fn parameters_outside_in(sql: &str) -> HashSet<usize> {
     let is_in = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::IN);
     let tokens = tokens(sql).unwrap_or_default();
     tokens.windows(2).filter(|pair| !is_in(&pair[0].0)).filter_map(|pair| number_of(&pair[1].0)).collect()
+}
+
+/// Whether a parameter stands for the whole list after an IN. The IN of `POSITION(a IN $1)` has none.
+pub fn has_parameter_for_list(sql: &str) -> bool {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let mut in_position = Vec::new();
+    tokens(sql).unwrap_or_default().windows(2).any(|pair| {
+        match &pair[1].0 {
+            Token::LParen => in_position.push(is(&pair[0].0, Keyword::POSITION)),
+            Token::RParen => drop(in_position.pop()),
+            _ => {}
+        }
+        is(&pair[0].0, Keyword::IN) && number_of(&pair[1].0).is_some() && in_position.last() != Some(&true)
+    })
+}
+
+/// Turns `= ANY($1)` into `IN $1` and `<> ALL($1)` into `NOT IN $1`, and says which parameters are lists for that. One that
+/// also stands elsewhere is left as it is.
+pub fn with_lists_after_in(sql: &str) -> (String, HashSet<usize>) {
+    let tokens = tokens(sql).unwrap_or_default();
+    let comparisons =
+        tokens.windows(5).filter_map(|five| {
+            let [
+                (operator, first),
+                (Token::Word(word), _),
+                (Token::LParen, _),
+                (list, _),
+                (Token::RParen, last),
+            ] = five
+            else {
+                return None;
+            };
+            let test = match (operator, word.keyword) {
+                (Token::Eq, Keyword::ANY | Keyword::SOME) => "IN",
+                (Token::Neq, Keyword::ALL) => "NOT IN",
+                _ => return None,
+            };
+            Some((number_of(list)?, test, first.start..last.end))
+        });
+    let comparisons: Vec<_> = comparisons.collect();
+    let mut other_uses = HashMap::<usize, usize>::new();
+    tokens
+        .iter()
+        .filter_map(|(token, _)| number_of(token))
+        .for_each(|number| *other_uses.entry(number).or_default() += 1);
+    comparisons.iter().for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
+    let (mut written, mut copied, mut lists) = (String::new(), 0, HashSet::new());
+    for (number, test, place) in comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0) {
+        written += &format!("{} {test} ${number} ", &sql[copied..place.start]);
+        copied = place.end;
+        lists.insert(number);
+    }
+    (written + &sql[copied..], lists)
 }
 
 /// Puts SQL expressions, which the caller has made safe, in the place of the parameters.

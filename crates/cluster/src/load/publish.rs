@@ -14,7 +14,9 @@ use super::{Delivery, Loaded};
 use crate::correct::Besides;
 use crate::{Caller, Coordinator, Role};
 
+/// With `replacing` misspelt, it would add rows to those that they were to replace.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Publish {
     /// The key of the staging table.
     pub staging: String,

@@ -7,6 +7,7 @@
 mod cancel;
 mod copy;
 mod cursor;
+mod lists;
 mod pg_catalog;
 mod session;
 mod transaction;
@@ -118,6 +119,24 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// Shared with its portals. JDBC describes one of those, and reads the rows of all later ones by that.
     described: Described,
+}
+
+impl Prepared {
+    /// The statement with these values, each of which may be in binary.
+    fn bound<'v>(&self, values: impl Iterator<Item = (Option<&'v [u8]>, bool)>) -> Result<String> {
+        let has_lists = !self.parameter_types.is_empty() && !pg_catalog::is_asked_by(&self.sql);
+        let (sql, lists) = match has_lists {
+            true => text::with_lists_after_in(&self.sql),
+            false => (self.sql.clone(), Default::default()),
+        };
+        let values = (1..).zip(values.zip(&self.parameter_types));
+        let literals = values.map(|(number, ((value, is_binary), &oid))| match lists.contains(&number) {
+            true => lists::items(value, oid, is_binary),
+            false if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
+            false => values::literal(value, oid, is_binary),
+        });
+        text::bind(&sql, &literals.collect::<Result<Vec<_>>>()?)
+    }
 }
 
 type Described = Arc<Mutex<Option<Told>>>;
@@ -292,6 +311,9 @@ impl Conversation {
             _ => return Err(Error::user("bad_sql", "only one statement can be prepared at a time")),
         };
         type_oids.resize(type_oids.len().max(text::parameter_count(&sql)), 0);
+        if !type_oids.is_empty() && text::has_parameter_for_list(&sql) {
+            return Err(lists::misplaced());
+        }
         let kept = self.statements.values().map(|it| it.sql.len() + size_of_val(&it.parameter_types[..]));
         if kept.sum::<usize>() + sql.len() > MAX_STATEMENT_BYTES {
             return Err(Error::user(
@@ -308,11 +330,8 @@ impl Conversation {
     fn bind(&mut self, bind: Bind) -> Result<Out> {
         let prepared = find(&mut self.statements, &bind.statement_name.unwrap_or_default())?;
         afford_tokens(&prepared.sql)?;
-        let values = bind.parameters.iter().zip(&prepared.parameter_types).enumerate();
-        let literals = values.map(|(at, (value, &oid))| {
-            values::literal(value.as_deref(), oid, values::is_binary(&bind.parameter_format_codes, at))
-        });
-        let sql = text::bind(&prepared.sql, &literals.collect::<Result<Vec<_>>>()?)?;
+        let formats = (0..).map(|at| values::is_binary(&bind.parameter_format_codes, at));
+        let sql = prepared.bound(bind.parameters.iter().map(Option::as_deref).zip(formats))?;
         let portal = Portal {
             value_bytes: value_bytes(prepared, &sql),
             sql,
@@ -327,8 +346,7 @@ impl Conversation {
 
     async fn describe_statement(&mut self, name: &str) -> Result<Out> {
         let prepared = find(&mut self.statements, name)?;
-        let nulls = prepared.parameter_types.iter().map(|&oid| values::literal(None, oid, false));
-        let sql = text::bind(&prepared.sql, &nulls.collect::<Result<Vec<_>>>()?)?;
+        let sql = prepared.bound(std::iter::repeat((None, false)))?;
         let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
         let described = self.describe(&sql).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;

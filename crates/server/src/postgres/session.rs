@@ -94,6 +94,8 @@ enum Command {
     Begin {
         is_read_only: bool,
     },
+    /// Whether the transaction is read-only from now on.
+    SetAccess(bool),
     /// With `AND CHAIN`, the client is then in another transaction.
     End {
         commits: bool,
@@ -140,6 +142,12 @@ impl Command {
                     _ => Self::Malformed,
                 }
             }
+            ["set", "transaction", modes @ ..]
+                if are_modes(modes)
+                    && let Some(mode) = modes.iter().rfind(|it| ["only", "write"].contains(it)) =>
+            {
+                Self::SetAccess(*mode == "only")
+            }
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
                 let setting = rest.strip_prefix(&["local"]).unwrap_or(rest);
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
@@ -170,7 +178,7 @@ impl Command {
     }
 }
 
-/// Of a transaction. Only READ ONLY has any effect, and only after BEGIN.
+/// Of a transaction. Only READ ONLY and READ WRITE have any effect, and only after BEGIN or SET TRANSACTION.
 fn are_modes(words: &[&str]) -> bool {
     const WORDS: &str = "work transaction isolation level serializable repeatable read committed uncommitted \
                          write only not deferrable ,";
@@ -281,6 +289,11 @@ impl Session {
                 self.transaction.is_read_only |= is_read_only;
                 Reply::tag("BEGIN")
             }
+            Command::SetAccess(is_read_only) => {
+                self.transaction.is_read_only = is_read_only;
+                let notice = "SET TRANSACTION lasts only for its transaction, and none has been begun";
+                Reply { notice: (!self.in_transaction()).then(|| notice.into()), ..Reply::tag("SET") }
+            }
             Command::End { commits, chains } => {
                 let (is_begun, is_read_only) =
                     (chains && self.in_transaction(), chains && self.transaction.is_read_only);
@@ -374,7 +387,7 @@ impl Session {
         let judging = async {
             check_length(sql)?;
             if transaction.is_read_only {
-                return Err(Error::user("read_only", "this transaction was begun as READ ONLY"));
+                return Err(Error::user("read_only", "this transaction is READ ONLY"));
             }
             let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
             transaction.require_allowed(&effect, ends_batch).map(|()| effect)

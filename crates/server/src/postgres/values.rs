@@ -5,7 +5,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
-use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
 use ballpark_error::{Error, Result};
 use bytes::{Buf, BufMut, BytesMut};
@@ -184,9 +184,21 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         Type::DATE => Some("DATE"),
         Type::TIMESTAMP => Some("TIMESTAMP"),
         Type::TIMESTAMPTZ => Some("TIMESTAMPTZ"),
+        Type::TIME => Some("TIME"),
+        Type::INTERVAL => Some("INTERVAL"),
+        Type::UUID if let Some(uuid) = value => {
+            return Ok(text::literal(Some(&hyphenated(uuid).ok_or_else(unreadable)?), None));
+        }
         _ => None,
     };
     Ok(text::literal(value, sql_type))
+}
+
+/// A UUID is stored as such a text, and psycopg sends it as bare digits.
+fn hyphenated(uuid: &str) -> Option<String> {
+    let digits = uuid.trim_matches(['{', '}']).replace('-', "").to_lowercase();
+    let is_sound = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    is_sound.then(|| [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-"))
 }
 
 fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
@@ -204,6 +216,12 @@ fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             timestamp_us_to_datetime(bytes.try_get_i64().ok()?.checked_add(EPOCH_MICROS)?)?.to_string()
         }
+        Type::TIME => time64us_to_time(bytes.try_get_i64().ok()?)?.to_string(),
+        Type::INTERVAL => {
+            let (micros, days) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?);
+            format!("{} months {days} days {micros} microseconds", bytes.try_get_i32().ok()?)
+        }
+        Type::UUID => format!("{:032x}", bytes.try_get_u128().ok()?),
         Type::NUMERIC => read_numeric(bytes)?,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::UNKNOWN => {
             String::from_utf8(bytes.into()).ok()?

@@ -61,8 +61,11 @@ pub fn is_asked_by(sql: &str) -> bool {
         _ => String::new(),
     };
     // A table's columns may follow its name in brackets too.
-    let names_a_table =
-        |at: usize| ["into", "table", "exists", "view"].contains(&word(at.wrapping_sub(1)).as_str());
+    let names_a_table = |at: usize| match tokens.get(at.wrapping_sub(1)) {
+        Some((Token::Period, _)) => word(at.wrapping_sub(2)) == "public",
+        _ => ["into", "table", "exists", "view", "as", "with", "recursive"]
+            .contains(&word(at.wrapping_sub(1)).as_str()),
+    };
     let is_call = |at: usize| matches!(tokens.get(at + 1), Some((Token::LParen, _))) && !names_a_table(at);
     (0..tokens.len()).any(|at| match word(at).as_str() {
         "pg_catalog" | "information_schema" => true,
