@@ -15,3 +15,6 @@ Never to move a cast would have brought the hot key's pairs back for texts that 
 
 **Who tried to break it.** A second engineer, who did not write it, tried seven such keys on both paths. Casts to numbers and dates, and a square root, were answered. A division by zero
 or an overflow on a row with no partner still failed, and so did the cast before `NOT IN`, with estimates. Those failed before the fix too.
+
+After that: those two errors lead to the second plan too, and so does a `NOT IN` of something computed above a hot join, which only a query with estimates asks early. So such a query that fails for good is run twice.
+`test_arithmetic_in_a_subquerys_key_*` in `tests/defects/test_waits.py` shows it. Nobody has tried to break that yet.

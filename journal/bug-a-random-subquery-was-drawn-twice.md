@@ -24,3 +24,5 @@ A second engineer, who did not write it, ran ten such queries 16 times each, in 
 
 Another, who did not write it, tried the first fix only. Ten random subqueries under split aggregations were each drawn once, and 28 steady ones equalled DuckDB. Of 13 recursive CTEs,
 one differed, as before the fix: `(SELECT random())` in the step is drawn once, and by DuckDB in every turn. Six queries had lost their estimates, as the cost says.
+
+PostgreSQL 15 draws that once too, so it stays, and is among [the differences from DuckDB](../docs/sql.md#differences-from-duckdb).

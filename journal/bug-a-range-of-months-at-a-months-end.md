@@ -18,3 +18,6 @@ Eight agreed. `BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '30 days' PRECE
 Another, who did not write it, compared some 140 windows with DuckDB and with the build before. Such a frame whose ends can cross was refused even where they cross in no row, and the
 build before had answered that rightly. Over dates, in both builds, it counted -3 rows or failed with `internal`. `LAG` with a frame written out differed from DuckDB in both builds,
 which was not looked into.
+
+It has been since. Some 1,000 queries of `LAG`, `LEAD`, the ranks and the `_VALUE` functions with written-out frames were compared with DuckDB, with months, NULLs, partitions and groups. The only answers that differed
+were of rows that tie in the window's order, which may come in any. With ties, the keys that `LAG` and `LEAD` gave were DuckDB's, and each row was given once.

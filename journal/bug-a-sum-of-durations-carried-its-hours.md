@@ -13,4 +13,9 @@
 **Cost.** In such a query the sum has [the limits of an interval](../docs/sql.md#differences-from-duckdb): it cannot be a key, nor under `MAX` if it has over 24 hours.
 
 **Who tried to break it.** A second engineer, who did not write it, compared 18 queries with DuckDB and the build before. None was wrong. But five that were right are now refused, as the cost says: `MAX`, `GREATEST` and
-`COUNT(DISTINCT ..)` of such a sum, also where the `EXTRACT` is of another span. No fix was tried. `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.
+`COUNT(DISTINCT ..)` of such a sum, also where the `EXTRACT` is of another span.
+
+After that: an `EXTRACT` does not count if its span can be followed back, through subqueries, joins and aggregates, to no such sum (`may_be_a_sum`). `test_a_sum_of_durations_is_ranked_*` shows it. Nobody has tried to break that yet.
+
+**What is left.** A query that does take such a sum apart, or a span out of a union or a window, still cannot rank one. That needs a `MAX` of intervals by their length, which was not tried.
+One case of `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.

@@ -38,4 +38,9 @@ it was written, even if moving it would have paid. `test_a_left_join_is_not_move
 
 A second engineer, who did not write it, found that this costs more than it seems to. A left join on `coalesce(id, -5)` or `abs(id)`, which drops a key that is hot on both sides of the join below it, took
 0.3 s before and now has no end (8 and 25 s were waited). A left join to `SELECT id, MAX(k) AS k .. GROUP BY id` has no end in 8 s in either build. Keys that are constant, shifted, grouped or made by a `CASE` held.
-`test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` is expected to fail for both.
+
+After that: a key that keeps a column's values apart repeats as that column does (`repeats_as`). Those are its casts, multiples, `abs`, `NULLIF`, changes of case and trims, and a `COALESCE` with a constant, for which its NULLs are counted too.
+`MIN`, `MAX` and the like of a group repeat as their argument does. `test_a_hot_key_is_dropped_by_whichever_*` shows it. Nobody has tried to break that yet.
+
+**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM` is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
+Two cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.

@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from test_sql import FLAGS
+from test_sql import FLAGS, rows_or_refusal
 from test_types import check_both_paths
 
 
@@ -110,3 +110,101 @@ def test_asinh_and_acosh_of_the_largest_doubles_are_finite(up):
         "SELECT asinh(x) FROM t",
         "SELECT SUM(asinh(x)), SUM(acosh(x)), SUM(asinh(1)) FROM t WHERE x >= 1",
     )
+
+
+def test_bytes_are_not_read_or_written_with_their_escapes_left_as_they_are(up):
+    cluster = up(FLAGS)
+    cluster.load("t", r"SELECT unnest(['a', 'it''s', 'say \x61', 'b' || chr(10), NULL]) AS s")
+    for value in [r"'\x61'::BYTEA = 'a'::BYTEA", r"'a'::BYTEA = '\x61'", r"'a'::BYTEA IN ('\x61', 'b')", r"TRY_CAST('\x61' AS BYTEA)", "s::BYTEA"]:
+        assert rows_or_refusal(cluster, f"SELECT {value} FROM t") is None
+    cluster.check("SELECT s::BYTEA::TEXT, s::BYTEA = 'a' FROM t WHERE s NOT LIKE 'say%'")
+    assert cluster.sql("SELECT encode('ab'::BYTEA, 'hex'), decode('61', 'hex') = 'a'") == [["6162", True]]
+
+
+def test_nullif_of_a_finer_type_computes_a_random_or_deep_value_once(up):
+    cluster = up(FLAGS)
+    numbers = "i::INT AS i, (i * 1.25)::DECIMAL(9, 2) AS d, (i / 10)::FLOAT AS f, 9007199254740993 * i AS big"
+    cluster.load("t", f"SELECT {numbers}, DATE '2026-01-01' + i::INT AS day FROM (SELECT nullif(range, 5) AS i FROM range(-3, 8))")
+    others = {"i": ["2.0", "2.5", "2e0", "d"], "d": ["2.500", "1.251"], "f": ["0.5e0", "0.1e0"], "big": ["9007199254740993.0"]}
+    others["day"] = ["TIMESTAMP '2026-01-02'", "TIMESTAMP '2026-01-02 01:00:00'"]
+    for value, other in [(value, other) for value in others for other in others[value]]:
+        cluster.check(f"SELECT NULLIF(CASE WHEN random() < 2 THEN {value} END, {other})::TEXT FROM t")
+    check_both_paths(cluster, f"SELECT SUM(20 // {'NULLIF(' * 9}i{', 3.0)' * 9}) FROM t WHERE i <> 0")
+    cluster.load("many", "SELECT range AS i FROM range(500)")
+    assert {value for value, in cluster.sql("SELECT NULLIF(floor(random() * 2)::INT, 1.0) FROM many")} == {0, None}
+
+
+def test_a_sum_of_durations_is_ranked_beside_a_part_of_another_span(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT TIMESTAMP '2026-01-01' AS a, a + to_hours(range::INT * 23) AS b, a + INTERVAL 22 HOUR AS c FROM range(9)")
+    spans = "(SELECT b - a AS d, c - a AS e, (b - a) + (c - a) AS s FROM t)"
+    check_both_paths(
+        cluster,
+        "SELECT EXTRACT(hour FROM b - a), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
+        f"SELECT EXTRACT(day FROM d), EXTRACT(epoch FROM MAX(GREATEST(s, e))), COUNT(DISTINCT s) FROM {spans} x GROUP BY 1",
+        f"SELECT EXTRACT(hour FROM MAX(d)), EXTRACT(epoch FROM MAX(s)) FROM {spans} x",
+    )
+    for sql in [
+        f"SELECT EXTRACT(hour FROM y.s) FROM {spans} x JOIN {spans} y ON x.d = y.d",
+        f"SELECT EXTRACT(hour FROM d) FROM (SELECT s AS d FROM {spans} x) y",
+        f"SELECT EXTRACT(hour FROM d) FROM (SELECT d FROM {spans} x UNION ALL SELECT s FROM {spans} x) y",
+        f"SELECT EXTRACT(hour FROM LAG(s) OVER (ORDER BY d)) FROM {spans} x",
+        f"SELECT EXTRACT(hour FROM ANY_VALUE(s)) FROM {spans} x GROUP BY d",
+        f"SELECT EXTRACT(hour FROM (SELECT s FROM {spans} x WHERE d = INTERVAL 23 HOUR))",
+    ]:
+        cluster.check(sql)
+
+
+def test_a_correction_truncates_a_date_of_any_year(up):
+    cluster = up(FLAGS)
+    days = "CASE i % 10 WHEN 0 THEN DATE '9999-12-31' WHEN 1 THEN DATE '0001-01-01' WHEN 2 THEN NULL ELSE DATE '2025-01-01' + i::INT END"
+    file = cluster.load("t", f"SELECT i AS id, {days} AS day, NULL::DATE AS month FROM range(200) r(i)")
+    cluster.run("load", "t", file, "--where", "date_trunc('year', day) = DATE '2025-01-01'")
+    cluster.duckdb.execute(f"INSERT INTO t FROM '{file}' WHERE year(day) = 2025")
+    for statement in [
+        "UPDATE t SET month = date_trunc('month', day)",
+        "DELETE FROM t WHERE date_trunc('quarter', day) = DATE '2025-04-01'",
+        "DELETE FROM t WHERE day = last_day(day)",
+    ]:
+        cluster.both(statement)
+        cluster.check("SELECT id, day::TEXT, month::TEXT FROM t")
+
+
+def test_a_key_of_a_rollup_may_begin_with_a_parenthesis(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT range AS n, range * 7 % 200 AS v, range % 2 AS cube FROM range(40)")
+    for key in ["(n // 5) * 5", "(v > 100)::INT", "(n % 3) + coalesce(n % 2, 0)", "(n % 4) IN (1, 2)"]:
+        for sets in [f"ROLLUP({key})", f"cube /* ( */ (n % 2, {key})", f"GROUPING SETS ({key}, (), (n % 2, {key}), (n % 2))"]:
+            cluster.check(f"SELECT {key}, SUM(v) FROM t GROUP BY {sets}")
+    cluster.both("CREATE VIEW v AS SELECT (n // 5) * 5 AS bucket, SUM(t.cube) AS total FROM t GROUP BY ROLLUP((n // 5) * 5)")
+    cluster.check("SELECT * FROM v")
+
+
+def test_a_text_that_goes_on_in_the_next_line_is_not_cut_short(up):
+    cluster = up("--workers 1")
+    for sql in ["SELECT 'a'\n'b'", "SELECT 1 + 1, 'x' || 'a' -- and\n  'b'", "SELECT E'a'\r\n'b'"]:
+        assert rows_or_refusal(cluster, sql) is None
+    cluster.check("SELECT 'a' ||\n'b', 'c'\nAS c,\n'd'")
+
+
+def test_a_window_may_be_ordered_by_a_duration(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT range AS id, TIMESTAMP '2026-01-01' AS a, a + to_hours(nullif(id, 4)::INT // 2 * 23 - 50) AS b FROM range(12)")
+    check_both_paths(
+        cluster,
+        "SELECT id, RANK() OVER (ORDER BY b - a), SUM(id) OVER (ORDER BY b - a DESC), COUNT(*) OVER (ORDER BY (b - a)::INTERVAL) FROM t",
+        "SELECT id, SUM(id) OVER (ORDER BY b - a, id), SUM(id) OVER (ORDER BY b - a, id ROWS 1 PRECEDING) FROM t",
+        "SELECT id % 3, COUNT(*), RANK() OVER (ORDER BY MAX(b - a)) FROM t GROUP BY 1",
+        "SELECT EXTRACT(epoch FROM d), SUM(COUNT(*)) OVER (ORDER BY d) FROM (SELECT b - a AS d FROM t) GROUP BY d",
+    )
+    assert rows_or_refusal(cluster, "SELECT SUM(id) OVER (ORDER BY b - a RANGE INTERVAL 30 HOUR PRECEDING) FROM t") is None
+
+
+def test_a_key_fails_a_query_only_if_its_group_passes_in_the_end(up):
+    """One row of many tells that the group of 'n/a' does not."""
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("t", "SELECT i AS id, if(i % 20 = 7, 'n/a', (i % 20)::TEXT) AS code FROM range(1000000) r(i)", "--shard-key id")
+    sql = "SELECT code::INT, AVG(id) FROM t GROUP BY code HAVING COUNT(*) FILTER (WHERE id = {}) = 0"
+    for seed in range(3):
+        cluster.check(sql.format(7), seed=seed, max_step=0.1)
+    assert cluster.last(sql.format(8), max_step=0.1, until=0.5)["error"]["code"] == "bad_value"

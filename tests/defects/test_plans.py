@@ -474,4 +474,18 @@ def test_a_range_whose_ends_cross_in_some_months_is_empty_there(up):
             cluster.check(f"SELECT id, {calls} FROM t WINDOW w AS (ORDER BY {order} RANGE BETWEEN {frame})")
         on_both_paths(cluster, f"SELECT day, SUM(SUM(id)) OVER (ORDER BY day RANGE BETWEEN {frame}) FROM t GROUP BY 1")
     never = "INTERVAL 60 DAY FOLLOWING AND INTERVAL 1 MONTH FOLLOWING"
-    assert rows_or_refusal(cluster, f"SELECT COUNT(*) OVER (ORDER BY day RANGE BETWEEN {never}) FROM t") is None
+    cluster.check(f"SELECT id, COUNT(*) OVER (ORDER BY day RANGE BETWEEN {never}) FROM t")
+
+
+def test_a_range_that_always_starts_after_it_ends_is_empty(up):
+    """But for the rows with no key, which have each other."""
+    cluster = up(FLAGS)
+    times = "if(i % 97 > 0, TIMESTAMP '2023-01-01' + to_hours(i::INT * 7), NULL)"
+    cluster.load("t", f"SELECT i AS id, {times} AS ts, ts::DATE AS day FROM range(3000) r(i)")
+    calls = "COUNT(*) OVER w, SUM(id) OVER w, MIN(id) OVER w, AVG(id) OVER w, BIT_XOR(id) OVER w"
+    for frame in ["INTERVAL 48 HOUR FOLLOWING AND INTERVAL 1 DAY FOLLOWING", "INTERVAL 1 MONTH PRECEDING AND INTERVAL 60 DAY PRECEDING"]:
+        for order in ["ts", "ts DESC", "day", "day DESC NULLS FIRST"]:
+            cluster.check(f"SELECT id, {calls} FROM t WINDOW w AS (PARTITION BY id % 2 ORDER BY {order} RANGE BETWEEN {frame})")
+        on_both_paths(cluster, f"SELECT day, SUM(SUM(id)) OVER (ORDER BY day RANGE BETWEEN {frame}) FROM t GROUP BY 1")
+        calls_of_rows = "LAG(id) OVER w, LEAD(id) OVER w, RANK() OVER w, FIRST_VALUE(id) OVER w"
+        cluster.check(f"SELECT id, {calls_of_rows} FROM t WHERE ts IS NOT NULL WINDOW w AS (ORDER BY ts RANGE BETWEEN {frame})")

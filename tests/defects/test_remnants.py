@@ -583,14 +583,18 @@ def test_a_parameter_that_drivers_send_is_read(up, condition, value):
         assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [value]).fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(raises=StillOpen)
 @pytest.mark.parametrize(
     "key, rows",
-    [("k", "SELECT id, coalesce(id, -5) AS k FROM c"), ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id")],
-    ids=["computed", "aggregated"],
+    [
+        ("k", "SELECT id, coalesce(id, -5) AS k FROM c"),
+        ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id"),
+        pytest.param("k", "SELECT id, greatest(id, -5) AS k FROM c", marks=pytest.mark.xfail(raises=StillOpen)),
+        pytest.param("j", "SELECT id, SUM(k)::BIGINT AS k FROM c GROUP BY id", marks=pytest.mark.xfail(raises=StillOpen)),
+    ],
+    ids=["computed", "aggregated", "greatest", "summed"],
 )
 def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, key, rows):
-    """In the first, the left join drops it. In the second, the inner join does. In the right order, each takes under a second."""
+    """By k, the left join drops it. By j, the inner join does. In the right order, each takes under a second."""
     cluster = up("--workers 2 --layout fixed")
     cluster.load("a", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, if(i % 10 = 0, -1, i) AS j, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
     cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v FROM range(400000) r(i)", "--shard-key k")
@@ -603,7 +607,6 @@ def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, ke
     assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
 
-@pytest.mark.xfail(raises=StillOpen)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -611,8 +614,13 @@ def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, ke
         "SELECT NULLIF(floor(random())::INT, 0.5) FROM t",
         f"SELECT {'NULLIF(' * 9}n{', 1.0)' * 9} FROM t",
         "SELECT COUNT(*) OVER (ORDER BY b RANGE BETWEEN INTERVAL 30 HOUR FOLLOWING AND INTERVAL 1 DAY FOLLOWING) FROM t",
+        pytest.param(
+            "SELECT EXTRACT(hour FROM (b - a) - (c - a)), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
+            marks=pytest.mark.xfail(raises=StillOpen),
+        ),
+        pytest.param("SELECT NULLIF(floor(random())::BIGINT, 0.5e0) FROM t", marks=pytest.mark.xfail(raises=StillOpen)),
     ],
-    ids=["durations", "random", "nested", "inverted"],
+    ids=["durations", "random", "nested", "inverted", "sum_taken_apart", "random_beside_a_float"],
 )
 def test_a_query_that_was_right_before_a_fix_refused_its_kind_is_answered(up, sql):
     cluster = up("--workers 1")

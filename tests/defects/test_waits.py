@@ -78,6 +78,43 @@ def test_a_left_join_is_not_moved_to_where_it_pairs_a_key_that_is_grouped_or_mad
         assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
 
+@pytest.mark.parametrize(
+    "key, rows",
+    [
+        ("k", "SELECT id, coalesce(id, -5) AS k FROM c"),
+        ("k", "SELECT id, abs(id) * 2 AS k FROM c"),
+        ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id"),
+        ("j", "SELECT id, coalesce(odd, 0) AS k FROM c"),
+    ],
+    ids=["coalesced", "scaled", "aggregated", "filled"],
+)
+def test_a_hot_key_is_dropped_by_whichever_of_two_joins_does_not_pair_it(start, key, rows):  # noqa: F811
+    """By k, the left join drops it. By j, the inner join does. In the right order, each takes under a second."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, if(i % 10 = 0, -1, i) AS j, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, nullif(k, 0) AS odd FROM range(200000) r(i)", "--shard-key id")
+    for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
+        sql = f"SELECT {total} FROM a JOIN {{}} ON a.{key} = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
+        query = Query(cluster, sql.format("b"))
+        assert query.outcome(15) == "exact"
+        assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
+
+
+def test_arithmetic_in_a_subquerys_key_fails_only_on_rows_that_have_a_partner(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")
+    odd = "if(k = 0, 'n/a', k::TEXT) AS s, if(k = 0, 9223372036854775807, k) AS big"
+    cluster.load("b", f"SELECT if(range % 2 = 0, 0, range) AS k, {odd} FROM range(400000)", "--shard-key k")
+    cluster.load("c", "SELECT range AS id FROM range(100000)", "--shard-key id")
+    sql = "SELECT COUNT(*) FROM a JOIN {} ON a.k = b.k WHERE {} (SELECT id FROM c)"
+    for options in [{}, {"without": ["estimates"]}]:
+        for test in ["1000000 // b.k IN", "b.big + 1 IN", "b.big + 1 NOT IN", "b.s::INT NOT IN"]:
+            wanted = cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b", test)).fetchall()
+            assert_same(cluster.sql(sql.format("b", test), **options), wanted)
+        assert cluster.last(sql.format("b", "1000000 // (b.k - 1) NOT IN"), **options)["error"]["code"] == "division_by_zero"
+
+
 def test_a_cast_in_a_subquerys_key_fails_only_on_rows_that_have_a_partner(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")

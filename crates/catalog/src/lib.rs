@@ -53,7 +53,7 @@ pub use revision::{
     require_table_name, staged_for, staging_name,
 };
 pub use segments::Segments;
-pub use selection::{LongestText, Repeats, Selected, Selection, Summary};
+pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary};
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};

@@ -28,6 +28,19 @@ impl Summary for LongestText {
     }
 }
 
+#[derive(Clone, Default)]
+pub struct Nulls(pub f64);
+
+impl Summary for Nulls {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        Self(segment.columns.of(column).nulls as f64)
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
 /// How many rows surely have the value of an earlier row of their segment. No hot key has many more.
 #[derive(Clone, Default)]
 pub struct Repeats(pub f64);

@@ -126,6 +126,11 @@ impl Error {
             Self::bug(error)
         }
     }
+
+    /// Whether an expression failed on some value, and might not on others.
+    pub fn is_of_a_value(&self) -> bool {
+        matches!(&*self.code, "bad_value" | "overflow" | "division_by_zero")
+    }
 }
 
 fn io_code(error: &std::io::Error) -> &'static str {

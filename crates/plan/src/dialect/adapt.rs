@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue, not_impl_err};
-use datafusion::functions::core::coalesce;
+use datafusion::functions::core::{coalesce, nullif};
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
@@ -364,10 +364,15 @@ impl Adapter {
             parts += 1;
             Ok(TreeNodeRecursion::Continue)
         })?;
+        let of = self.type_of(&value);
         if parts > MOST_PARTS_COPIED || value.is_volatile() {
-            return not_impl_err!("the two arguments of this NULLIF differ in type; cast one of them");
+            let Some(both) = holding_both(&of, &self.type_of(&other)) else {
+                return not_impl_err!("the two arguments of this NULLIF differ in type; cast one of them");
+            };
+            let args = [value, other].map(|it| self.adapt(cast(it, both.clone())));
+            return self.adapt(cast(nullif().call(args.into_iter().try_collect()?), of));
         }
-        let null = lit(ScalarValue::try_from(self.type_of(&value))?);
+        let null = lit(ScalarValue::try_from(of)?);
         when(self.adapt(value.clone().eq(other))?, null).otherwise(value)
     }
 
@@ -466,6 +471,19 @@ pub(super) fn constant(expr: &Expr) -> Option<i64> {
             value.cast_to(&DataType::Int64).ok()?.try_into().ok()
         }
         _ => None,
+    }
+}
+
+/// The type in which a value is compared with one of a finer type, if a cast back from it gives the value as it was.
+fn holding_both(value: &DataType, finer: &DataType) -> Option<DataType> {
+    match (value, finer) {
+        (DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::Float32, DataType::Float64)
+        | (DataType::Date32, DataType::Timestamp(..)) => Some(finer.clone()),
+        _ => {
+            let ((ours, our_places), (theirs, places)) = (digits(value)?, digits(finer)?);
+            let digits = (ours - our_places).max(theirs - places) + places;
+            (digits <= 38).then_some(DataType::Decimal128(digits as u8, places as i8))
+        }
     }
 }
 

@@ -42,6 +42,8 @@ impl Adapter {
                 Kernel::Double.apply(value)
             }
             DataType::Float32 if from == DataType::Float64 => Kernel::Single.apply(value),
+            _ if to.is_binary() && from.is_string() => respell(value, Spelling::ForBytes),
+            _ if to.is_string() && from.is_binary() => respell(value, Spelling::OfBytes),
             _ if to.is_string() => self.write(value),
             _ if let Some(infinite) = text_of(value).and_then(|text| infinity::named(text, to)) => {
                 *value = infinite
@@ -136,6 +138,8 @@ impl Adapter {
             && neighbours.iter().any(|it| matches!(it, DataType::Interval(_)))
         {
             Kernel::InDays.apply(operand)
+        } else if of.is_string() && neighbours.iter().any(DataType::is_binary) {
+            respell(operand, Spelling::ForBytes)
         }
     }
 

@@ -6,7 +6,7 @@ use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use chrono::{Months, NaiveDate};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{Sort, WindowFunction};
 use datafusion::logical_expr::utils::conjunction;
@@ -63,7 +63,14 @@ impl Calls {
         let (empty, sound): (Vec<_>, Vec<_>) =
             days_in(months).into_iter().partition(|days| is_inverted(frame, *days));
         if sound.is_empty() {
-            return plan_err!("this RANGE starts after it ends");
+            // A row with no key has its peers in any RANGE.
+            let (peers, mut of_peers) = (WindowFrameBound::CurrentRow, call.clone());
+            of_peers.params.window_frame =
+                WindowFrame::new_bounds(WindowFrameUnits::Range, peers.clone(), peers);
+            let mut of_none = call.clone();
+            of_none.params.window_frame = nowhere();
+            return when(key.clone().is_null(), self.of_no_rows_too(of_peers, rows)?)
+                .otherwise(self.of_no_rows_too(of_none, rows)?);
         }
         for days in empty.into_iter().chain(sound) {
             let (mut by_days, mut tests) = (call.clone(), Vec::new());
@@ -78,9 +85,7 @@ impl Calls {
                 }
             }
             if is_inverted(frame, days) {
-                let nowhere = WindowFrameBound::Preceding(BEYOND_ALL_ROWS.into());
-                by_days.params.window_frame =
-                    WindowFrame::new_bounds(WindowFrameUnits::Rows, nowhere.clone(), nowhere);
+                by_days.params.window_frame = nowhere();
             }
             let value = self.of_no_rows_too(by_days, rows)?;
             branches.push((conjunction(tests).unwrap_or(lit(true)).into(), value.into()));
@@ -121,6 +126,11 @@ impl Calls {
         self.0.push(Expr::from(call).alias(&name));
         ident(name)
     }
+}
+
+fn nowhere() -> WindowFrame {
+    let bound = WindowFrameBound::Preceding(BEYOND_ALL_ROWS.into());
+    WindowFrame::new_bounds(WindowFrameUnits::Rows, bound.clone(), bound)
 }
 
 /// Whether the row's key is NULL, or a float that is too large for the offset to matter.

@@ -12,9 +12,10 @@ use ballpark_error::Error;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast, WindowFrameBound, WindowFrameUnits, lit};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast, lit};
 
 use super::adapt::Adapter;
+use super::refusals::adds_to_key;
 use super::{DAY, Kernel, TIMESTAMP};
 use crate::online::stored_range;
 use crate::sql::Reference;
@@ -114,11 +115,7 @@ fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
         }
         Expr::WindowFunction(call) => {
             let (interpolates, params) = (call.fun.name() == "quantile_cont", &mut call.params);
-            let frame = &params.window_frame;
-            let has_offset =
-                |bound: &&WindowFrameBound| !bound.is_unbounded() && **bound != WindowFrameBound::CurrentRow;
-            let adds = frame.units == WindowFrameUnits::Range
-                && [&frame.start_bound, &frame.end_bound].iter().any(has_offset);
+            let adds = adds_to_key(&params.window_frame);
             let keys = params.order_by.iter_mut().map(|by| &mut by.expr).filter(|_| adds);
             keys.chain(params.args.first_mut().filter(|_| interpolates)).collect()
         }

@@ -96,6 +96,12 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         }
         Expr::WindowFunction(call) if call.params.distinct && takes_pairs(call.fun.name()) => DISTINCT_PAIRS,
         Expr::WindowFunction(call)
+            if call.params.order_by.iter().any(|key| is_span(&key.expr))
+                && adds_to_key(&call.params.window_frame) =>
+        {
+            "a RANGE with an offset cannot be over intervals; take EXTRACT(epoch FROM ..) of them"
+        }
+        Expr::WindowFunction(call)
             if let [key] = &call.params.order_by[..]
                 && misses_offset(&call.params.window_frame, &type_of(&key.expr)) =>
         {
@@ -191,6 +197,13 @@ fn count_of(expr: &Expr) -> Option<i64> {
 
 fn takes_pairs(aggregate: &str) -> bool {
     ["corr", "covar", "regr_"].iter().any(|family| aggregate.starts_with(family))
+}
+
+/// Whether it is a RANGE with an offset.
+pub fn adds_to_key(frame: &WindowFrame) -> bool {
+    let has_offset =
+        |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+    frame.units == WindowFrameUnits::Range && (has_offset(&frame.start_bound) || has_offset(&frame.end_bound))
 }
 
 /// DataFusion rounds the offset of a RANGE to the type of its key, and takes one that is too large for no bound at all.

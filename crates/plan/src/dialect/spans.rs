@@ -5,14 +5,16 @@ use std::cell::LazyCell;
 
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, not_impl_err};
+use datafusion::common::{Column, NullEquality, Result, not_impl_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan, Operator};
+use itertools::Itertools;
 
 use super::adapt::Adapter;
 use super::casts::convert;
 use super::refusals::text_of;
 use super::{Kernel, is_comparison};
+use crate::sql::Reference;
 use crate::sql::once::has;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -52,6 +54,8 @@ impl Adapter {
                 let compares = call.params.distinct || is_extreme(call.fun.name());
                 self.intervals(Kernel::InDays, call.params.args.iter_mut().filter(|_| compares));
                 self.intervals(Kernel::InDays, call.params.order_by.iter_mut().map(|by| &mut by.expr));
+                // DataFusion has no RANGE over a span, not even the one that goes without saying.
+                call.params.order_by.iter_mut().for_each(|by| self.each(Kernel::Length, [&mut by.expr]));
                 self.intervals(Kernel::Length, &mut call.params.partition_by);
             }
             Expr::InSubquery(it) if self.is_interval(&it.expr) || has_interval(&it.subquery.subquery) => {
@@ -106,9 +110,9 @@ impl Adapter {
 }
 
 /// DuckDB adds the days and the hours of two durations apart, so that 20 hours and 20 hours have no day. Only EXTRACT can tell, and
-/// a duration is good for more than an interval is. So such a sum becomes an interval only in a query that takes a span apart.
+/// a duration is good for more than an interval is. So such a sum becomes an interval only in a query that may take one apart.
 pub fn keep_parts_of_sums(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !has(&plan, takes_a_span_apart) {
+    if !has(&plan, takes_a_sum_apart) {
         return Ok(plan);
     }
     plan.transform_up_with_subqueries(|step| {
@@ -132,12 +136,13 @@ pub fn keep_parts_of_sums(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
-fn takes_a_span_apart(step: &LogicalPlan) -> bool {
+fn takes_a_sum_apart(step: &LogicalPlan) -> bool {
     let adapter = LazyCell::new(|| Adapter::over(&step.inputs()));
     let takes_a_part = |part: &Expr| {
         Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "date_part"
             && matches!(&call.args[..], [unit, span]
-                if !text_of(unit).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) && adapter.is_span(span))))
+                if !text_of(unit).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) 
+ && adapter.is_span(span) && may_be_a_sum(span, &step.inputs()))))
     };
     let mut is_found = false;
     _ = step.apply_expressions(|expr| {
@@ -145,6 +150,51 @@ fn takes_a_span_apart(step: &LogicalPlan) -> bool {
         Ok(TreeNodeRecursion::Continue)
     });
     is_found
+}
+
+/// False only if the value is sure to come from no sum or difference of two spans.
+fn may_be_a_sum(value: &Expr, inputs: &[&LogicalPlan]) -> bool {
+    let adapter = Adapter::over(inputs);
+    let may_be_a_span = |it: &Expr| {
+        let of = adapter.type_of(it);
+        !of.is_numeric() && !matches!(of, DataType::Timestamp(..) | DataType::Date32)
+    };
+    let is_one = |part: &Expr| {
+        Ok(match part {
+            Expr::BinaryExpr(it) => {
+                matches!(it.op, Operator::Plus | Operator::Minus)
+                    && may_be_a_span(&it.left)
+                    && may_be_a_span(&it.right)
+            }
+            Expr::Column(column) => may_be_a_span(part) && is_from_a_sum(column, inputs),
+            Expr::ScalarSubquery(_) | Expr::OuterReferenceColumn(..) => may_be_a_span(part),
+            _ => false,
+        })
+    };
+    value.exists(is_one).unwrap_or(true)
+}
+
+/// The same of a column of one of the inputs.
+fn is_from_a_sum(column: &Column, inputs: &[&LogicalPlan]) -> bool {
+    let places = inputs.iter().filter_map(|rows| Some((*rows, rows.schema().maybe_index_of_column(column)?)));
+    let Ok((rows, at)) = places.exactly_one() else { return true };
+    let below = rows.inputs();
+    match rows {
+        LogicalPlan::TableScan(scan) => Reference::of(scan).is_none(),
+        LogicalPlan::Projection(it) => may_be_a_sum(&it.expr[at], &below),
+        LogicalPlan::Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
+            it.group_expr.iter().chain(&it.aggr_expr).nth(at).is_none_or(|it| may_be_a_sum(it, &below))
+        }
+        LogicalPlan::SubqueryAlias(it) => {
+            is_from_a_sum(&it.input.schema().qualified_field(at).into(), &below)
+        }
+        // EXCEPT and INTERSECT are joins too, whose columns take a type from both sides.
+        LogicalPlan::Join(it) if it.null_equality == NullEquality::NullEqualsNull => true,
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
+            is_from_a_sum(column, &below)
+        }
+        _ => true,
+    }
 }
 
 fn has_interval(rows: &LogicalPlan) -> bool {

@@ -20,6 +20,7 @@ use super::{TIMESTAMP, patterns};
 pub enum Spelling {
     OfFloat,
     OfTime,
+    OfBytes,
     /// A time without its offset, which a TIMESTAMP ignores. Arrow would turn it to UTC.
     ForTime,
     /// The same in UTC, for a TIMESTAMPTZ.
@@ -33,6 +34,8 @@ pub enum Spelling {
     ForNumber,
     /// An interval, unless Arrow would misread it.
     ForInterval,
+    /// A text that is to be bytes, unless it has an escape. PostgreSQL and DuckDB read those differently, and Arrow not at all.
+    ForBytes,
     /// The arguments of a regular expression's function, for the library that runs it.
     ForPattern,
     ForReplacement,
@@ -40,7 +43,9 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
+        Self::OfBytes,
+        Self::ForBytes,
         Self::ForColumn,
         Self::ForHugeint,
         Self::OfFloat,
@@ -86,7 +91,11 @@ impl Spelling {
             Self::ForHugeint if text.parse::<i128>().is_ok_and(|it| it.unsigned_abs() >= 10u128.pow(38)) => {
                 return Err(unsupported(text, "a HUGEINT has 38 digits"));
             }
-            Self::ForColumn | Self::ForHugeint => text.into(),
+            Self::ForBytes if text.contains('\\') => {
+                return Err(unsupported(text, "write bytes with no backslash, or as decode('..', 'hex')"));
+            }
+            Self::ForColumn | Self::ForHugeint | Self::ForBytes => text.into(),
+            Self::OfBytes => text.bytes().map(escaped).join("").into(),
             Self::ForNumber => plain_digits(text),
             Self::ForInterval => {
                 let text = with_units(text).map_or(text.into(), Cow::Owned);
@@ -101,6 +110,13 @@ impl Spelling {
 
 fn unsupported(text: &str, advice: &str) -> Error {
     Error::user("unsupported", format!("'{text:.40}' is not supported; {advice}"))
+}
+
+fn escaped(byte: u8) -> String {
+    match byte {
+        b' '..=b'~' if !br#"\'""#.contains(&byte) => char::from(byte).into(),
+        _ => format!("\\x{byte:02X}"),
+    }
 }
 
 /// Takes the shortest digits that tell it from its neighbours.
@@ -210,6 +226,8 @@ impl ScalarUDFImpl for Spelling {
         match self {
             Self::OfFloat => "text_of_float",
             Self::OfTime => "text_of_time",
+            Self::OfBytes => "text_of_bytes",
+            Self::ForBytes => "text_for_bytes",
             Self::ForTime => "text_for_time",
             Self::ForInstant => "text_for_instant",
             Self::ForColumn => "text_for_column",
@@ -238,6 +256,8 @@ impl ScalarUDFImpl for Spelling {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Planned<ColumnarValue> {
         let values = match self {
             Self::ForInstant => call.args[0].cast_to(&TIMESTAMP, None)?.to_array(call.number_rows)?,
+            // This cast fails where the next would give a NULL.
+            Self::OfBytes => call.args[0].cast_to(&DataType::Utf8View, None)?.to_array(call.number_rows)?,
             _ => call.args[0].to_array(call.number_rows)?,
         };
         let texts = cast(&values, &DataType::Utf8View)?;

@@ -238,12 +238,29 @@ impl Finish {
         &self,
         groups: &Groups,
         estimator: &dyn Estimator,
-        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
+        asked: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
         let counted = groups.counted()?;
         let view = View { finish: self, groups, estimator: Some(estimator), counted: &counted, stop };
-        let passing = self.passing(&view)?;
+        let is_provisional =
+            self.having.as_ref().is_some_and(|it| it.columns().iter().any(|&at| at >= self.keys));
+        match self.estimate_of(self.passing(&view)?, view, estimator, asked) {
+            // The group whose key failed may pass HAVING only by its estimate. If it passes in the end, the query fails then.
+            Err(error) if is_provisional && error.is_of_a_value() => {
+                self.estimate_of(Vec::new(), view, estimator, asked)
+            }
+            answer => answer,
+        }
+    }
+
+    fn estimate_of(
+        &self,
+        passing: Vec<u32>,
+        view: View,
+        estimator: &dyn Estimator,
+        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
+    ) -> Result<Answer> {
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
         let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));

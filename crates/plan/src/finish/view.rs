@@ -13,6 +13,7 @@ use super::luck::Confidence;
 use super::{Finish, GROUPS_IN_A_STEP, Groups, Stop, order};
 use crate::{Scalar, widen};
 
+#[derive(Clone, Copy)]
 pub struct View<'a> {
     pub finish: &'a Finish,
     pub groups: &'a Groups,

@@ -67,7 +67,7 @@ use projection::Substitution;
 pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
 pub use scope::Scope;
-pub use sizes::is_shifted;
+pub use sizes::repeats_as;
 pub use summary::{Decorrelated, is_float};
 
 /// Why a query cannot be estimated, as a clause.

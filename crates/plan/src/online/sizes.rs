@@ -1,7 +1,8 @@
 //! How many rows a join is likely to give, which decides the order of a chain.
 
-use ballpark_catalog::Repeats;
-use datafusion::logical_expr::{Expr, Operator};
+use arrow::datatypes::DataType;
+use ballpark_catalog::{Nulls, Repeats};
+use datafusion::logical_expr::{Case, Cast, Expr, Operator};
 
 use itertools::Itertools;
 
@@ -19,6 +20,8 @@ const VALUES_TO_SPARE: f64 = 4.0;
 const SELECTIVE: f64 = 0.5;
 /// A fold by a column with fewer values than this leaves few rows of a hot key.
 const FEW_VALUES: f64 = 1000.0;
+/// These give few values of their first argument the same result.
+const KEEP_APART: [&str; 7] = ["abs", "nullif", "lower", "upper", "btrim", "ltrim", "rtrim"];
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(
@@ -140,9 +143,14 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
     let most = |key: &Expr| {
         key.column_refs().into_iter().map(|it| repeats(&Expr::Column(it.clone()), scope)).fold(0.0, f64::max)
     };
-    let worst = |key: &Expr| match scope.uncast(key) {
-        key if key.try_as_col().is_some() || is_shifted(key) => most(key),
-        key => {
+    let nulls = |column: &Expr| {
+        let (of, at) = scope.stored(column)?;
+        Some(scope.facts(of).table.segments.summary::<Nulls>(at).0).filter(|_| !scope.facts(of).optional)
+    };
+    let worst = |key: &Expr| match repeats_as(key) {
+        Some((_, false)) => most(key),
+        Some((column, true)) if let Some(nulls) = nulls(column) => most(key) + nulls,
+        _ => {
             let inputs = (0..Inputs::BITS as usize).filter(|input| scope.inputs_of(key) >> input & 1 == 1);
             inputs.map(|input| scope.facts(input).table_rows()).fold(0.0, f64::max)
         }
@@ -162,11 +170,39 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
             || !keys.is_empty() && !is_aligned())
 }
 
-/// Whether it is a column plus or minus a constant, and so repeats only as that column does.
-pub fn is_shifted(key: &Expr) -> bool {
-    let is_column =
-        |it: &Expr| matches!(if let Expr::Cast(cast) = it { &*cast.expr } else { it }, Expr::Column(_));
-    matches!(arithmetic(key), Some((a, Operator::Plus | Operator::Minus, b)) if is_column(a) && !b.any_column_refs())
+/// The column whose values a key keeps apart, or nearly so, and which it therefore repeats no more than. With it comes whether
+/// the key gives that column's NULLs a value.
+pub fn repeats_as(key: &Expr) -> Option<(&Expr, bool)> {
+    let is_constant = |it: &Expr| !it.any_column_refs();
+    if let Some((a, op, b)) = arithmetic(key) {
+        let (value, constant) = if is_constant(b) { (a, b) } else { (b, a) };
+        let factor = || constant.as_literal()?.cast_to(&DataType::Float64).ok();
+        let keeps_apart = match op {
+            Operator::Plus | Operator::Minus => is_constant(constant),
+            Operator::Multiply => factor().is_some_and(|it| it != 0.0.into()),
+            _ => false,
+        };
+        return repeats_as(value).filter(|_| keeps_apart);
+    }
+    match key {
+        Expr::Column(_) => Some((key, false)),
+        Expr::Cast(it) if matches!(it.field.data_type(), DataType::Date32 | DataType::Boolean) => None,
+        Expr::Cast(Cast { expr: value, .. }) | Expr::Negative(value) => repeats_as(value),
+        Expr::ScalarFunction(call)
+            if KEEP_APART.contains(&call.name()) && call.args.iter().skip(1).all(is_constant) =>
+        {
+            repeats_as(call.args.first()?)
+        }
+        // A COALESCE.
+        Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) })
+            if let [(test, value)] = &when_then_expr[..]
+                && matches!(&**test, Expr::IsNotNull(it) if it == value)
+                && is_constant(other) =>
+        {
+            Some((repeats_as(value)?.0, true))
+        }
+        _ => None,
+    }
 }
 
 /// Whether its tables are few enough rows to be looked up, and its own joins read nothing else.

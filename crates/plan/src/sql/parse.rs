@@ -1,6 +1,6 @@
 //! Text to a syntax tree that is within the `limits`, and that is spelled as DataFusion plans well.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
@@ -124,19 +124,91 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if tokens.iter().any(|it| matches!(it.token, Token::HexStringLiteral(_))) {
         return Err(ParserError::ParserError("hexadecimal constants are not supported".into()));
     }
-    let tokens = part_isnull(tokens).into_iter().flat_map(part_sign).collect();
+    if continues_a_text(&tokens) {
+        return Err(ParserError::ParserError("a text goes on in the next line; join the two with ||".into()));
+    }
+    let tokens = enclose_keys(part_isnull(tokens)).into_iter().flat_map(part_sign).collect();
     Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
+}
+
+/// All but spaces and comments, each with its place.
+fn words(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (usize, &Token)> {
+    tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)))
+}
+
+fn is(token: &Token, word: &str) -> bool {
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
+}
+
+/// Two texts with a line break between them are one. The parser would take the second for an alias.
+fn continues_a_text(tokens: &[TokenWithSpan]) -> bool {
+    words(tokens).tuple_windows().any(|((first, before), (second, after))| {
+        matches!(
+            before,
+            Token::SingleQuotedString(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::NationalStringLiteral(_)
+                | Token::UnicodeStringLiteral(_)
+        ) && matches!(after, Token::SingleQuotedString(_))
+            && tokens[first..second].iter().any(|it| {
+                matches!(
+                    it.token,
+                    Token::Whitespace(Whitespace::Newline | Whitespace::SingleLineComment { .. })
+                )
+            })
+    })
+}
+
+/// In a ROLLUP or the like, the parser takes any `(` that begins a key for that of a list of keys. So `(n // 5) * 5` is given another.
+fn enclose_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    /// What has been seen of the key so far.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Key {
+        Nothing,
+        Parentheses(usize),
+        ParenthesesAndMore(usize),
+        Other,
+    }
+    // One for each bracket that is open. `None` unless it holds keys.
+    let (mut open, mut added, mut before) = (Vec::new(), HashMap::new(), [&Token::EOF; 2]);
+    for (at, token) in words(&tokens) {
+        let closes = matches!(token, Token::RParen | Token::RBracket | Token::RBrace);
+        if let Some(Some(key)) = open.last_mut() {
+            let ends = closes || *token == Token::Comma;
+            *key = match *key {
+                Key::ParenthesesAndMore(first) if ends => {
+                    added.extend([(first, Token::LParen), (at, Token::RParen)]);
+                    Key::Nothing
+                }
+                _ if ends => Key::Nothing,
+                Key::Nothing if *token == Token::LParen => Key::Parentheses(at),
+                Key::Parentheses(first) | Key::ParenthesesAndMore(first) => Key::ParenthesesAndMore(first),
+                _ => Key::Other,
+            };
+        }
+        if closes {
+            open.pop();
+        } else if matches!(token, Token::LParen | Token::LBracket | Token::LBrace) {
+            let [earlier, last] = before;
+            let has_keys =
+                is(last, "rollup") || is(last, "cube") || is(earlier, "grouping") && is(last, "sets");
+            open.push((has_keys && *token == Token::LParen).then_some(Key::Nothing));
+        }
+        before = [before[1], token];
+    }
+    let with_added = |(at, token): (usize, TokenWithSpan)| {
+        added.remove(&at).map(|it| TokenWithSpan::new(it, token.span)).into_iter().chain([token])
+    };
+    tokens.into_iter().enumerate().flat_map(with_added).collect()
 }
 
 /// The parser takes the `ISNULL` of `x ISNULL` for an alias.
 fn part_isnull(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let is = |token: &Token, word: &str| matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word));
-    let words =
-        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
-    let tests =
-        words.chain([(0, &Token::EOF)]).tuple_windows().filter(|((_, before), (_, word), (_, after))| {
+    let tests = words(&tokens).chain([(0, &Token::EOF)]).tuple_windows().filter(
+        |((_, before), (_, word), (_, after))| {
             is(word, "isnull") && !is(before, "as") && **before != Token::Period && **after != Token::LParen
-        });
+        },
+    );
     for at in tests.map(|(_, (at, _), _)| at).collect_vec().into_iter().rev() {
         let span = tokens[at].span;
         tokens

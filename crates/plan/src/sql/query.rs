@@ -21,7 +21,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::sieves::Moved;
+use super::sieves::{Moved, is_risked_for_estimates};
 use super::{
     ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
 };
@@ -101,7 +101,8 @@ impl<'a> Typed<'a> {
     /// With no subquery that could fail asked before the joins of its FROM. `None` if none would be.
     pub fn cautious(&self) -> Result<Option<ExactPlan>> {
         let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
-        let differs = logical != self.optimized(&LIBRARY.all_rules, 3)?;
+        let differs = once::has(&logical, is_risked_for_estimates)
+            || logical != self.optimized(&LIBRARY.all_rules, 3)?;
         differs.then(|| self.exact_as(logical, "it failed on a row that a join may drop")).transpose()
     }
 

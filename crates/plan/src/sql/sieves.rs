@@ -9,14 +9,17 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::Repeats;
+use ballpark_catalog::{Nulls, Repeats};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, JoinType, Result};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan, Projection};
 
 use super::Reference;
 use crate::nested::largest_table;
-use crate::online::is_shifted;
+use crate::online::repeats_as;
+
+/// The aggregates that give one of their values.
+const PICKERS: [&str; 5] = ["min", "max", "first_value", "last_value", "any_value"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Moved {
@@ -84,6 +87,14 @@ fn lowered(sieve: &Join, moved: Moved) -> Result<Option<LogicalPlan>> {
     Ok(Some(LogicalPlan::Projection(Projection::try_new(columns, rows.into())?)))
 }
 
+/// Whether it is a NOT IN of something that could fail, above a hot join. Only a query with estimates asks that before the join.
+pub fn is_risked_for_estimates(step: &LogicalPlan) -> bool {
+    let is_hot_join = |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Join(it) if is_hot(it)));
+    matches!(step, LogicalPlan::Join(it) if it.null_aware
+        && it.on.iter().any(|(sought, _)| may_fail(sought))
+        && it.left.exists(is_hot_join).unwrap_or(false))
+}
+
 fn may_fail(term: &Expr) -> bool {
     let computes = |part: &Expr| match part {
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => false,
@@ -124,18 +135,26 @@ fn may_pair_too_many(sieve: &Join) -> bool {
 enum Guess {
     /// As often as the columns that it is made of.
     Likely,
-    /// In every row, unless it is only shifted.
+    /// In every row, unless it keeps the values of a column apart.
     Worst,
+    /// The same, where all its NULLs will be given one value.
+    Filled,
 }
 
 /// How many rows one value of a stored column can have. Zero for anything else, unless there is a `guess`.
 fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
+    let (every_row, is_filled) = (|| largest_table(rows).unwrap_or(0) as f64, guess == Some(Guess::Filled));
     let at = match key {
         Expr::Cast(cast) => return repeats(&cast.expr, rows, guess),
         Expr::Alias(alias) => return repeats(&alias.expr, rows, guess),
         Expr::Column(column) => rows.schema().maybe_index_of_column(column),
-        _ if guess == Some(Guess::Worst) && !is_shifted(key) => {
-            return largest_table(rows).unwrap_or(0) as f64;
+        _ if matches!(guess, Some(Guess::Worst | Guess::Filled)) => {
+            return match repeats_as(key) {
+                Some((column, fills)) => {
+                    repeats(column, rows, if fills { Some(Guess::Filled) } else { guess })
+                }
+                None => every_row(),
+            };
         }
         _ => {
             let parts = key.column_refs().into_iter().filter(|_| guess.is_some());
@@ -149,13 +168,14 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
     let by_name = || rows.inputs().into_iter().map(|input| repeats(key, input, guess)).fold(0.0, f64::max);
     match rows {
         LogicalPlan::TableScan(scan) => {
-            let column = |it: &Reference| it.table.schema.index_of(rows.schema().field(at).name()).ok();
-            Reference::of(scan)
-                .and_then(|it| Some(it.table.segments.summary::<Repeats>(column(it)?).0))
-                .unwrap_or(0.0)
+            let Some(Reference { table, .. }) = Reference::of(scan) else { return 0.0 };
+            let Ok(column) = table.schema.index_of(rows.schema().field(at).name()) else { return 0.0 };
+            let nulls = if is_filled { table.segments.summary::<Nulls>(column).0 } else { 0.0 };
+            table.segments.summary::<Repeats>(column).0 + nulls
         }
         LogicalPlan::Projection(it) => repeats(&it.expr[at], &it.input, guess),
         LogicalPlan::SubqueryAlias(it) => by_place(&it.input),
+        LogicalPlan::Join(it) if is_filled && it.join_type.is_outer() => every_row(),
         LogicalPlan::Filter(_) | LogicalPlan::Join(_) => by_name(),
         LogicalPlan::Union(it) if guess.is_some() => it.inputs.iter().map(|input| by_place(input)).sum(),
         LogicalPlan::Window(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::Extension(_)
@@ -163,10 +183,20 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
         {
             by_name()
         }
-        // A key that is the only one does not repeat.
-        LogicalPlan::Aggregate(it) if guess.is_some() && it.group_expr.len() > 1 => {
-            it.group_expr.get(at).map_or(0.0, |key| repeats(key, &it.input, guess))
+        LogicalPlan::Aggregate(it) if guess.is_some() => {
+            picked(it, at).map_or(0.0, |value| repeats(value, &it.input, guess))
         }
         _ => 0.0,
+    }
+}
+
+/// What a column of a grouping takes from one of the group's rows, if several groups may have it alike.
+fn picked(grouping: &Aggregate, at: usize) -> Option<&Expr> {
+    let keys = &grouping.group_expr;
+    let Some(call) = at.checked_sub(keys.len()) else { return keys.get(at).filter(|_| keys.len() > 1) };
+    let call = grouping.aggr_expr.get(call).filter(|_| !keys.is_empty())?;
+    match if let Expr::Alias(it) = call { &*it.expr } else { call } {
+        Expr::AggregateFunction(it) if PICKERS.contains(&it.func.name()) => it.params.args.first(),
+        _ => None,
     }
 }

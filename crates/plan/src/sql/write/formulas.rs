@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, cast, lit
 use itertools::Itertools;
 
 use super::typed;
-use crate::dialect::mend_floats;
+use crate::dialect::{mend_floats, quicken};
 use crate::sql::parse;
 use crate::{Scalar, Statement, in_turn};
 
@@ -89,7 +89,8 @@ pub(super) fn bind(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
         Ok((at, column.name.clone(), schema.field(at).data_type().clone()))
     };
     let fields: Vec<_> = expr.column_refs().into_iter().map(field).collect::<Result<_>>()?;
-    Scalar::computed(&mend_floats(expr.clone(), &DFSchema::try_from(schema.clone())?)?, fields)
+    let columns = DFSchema::try_from(schema.clone())?;
+    Scalar::computed(&mend_floats(quicken(expr.clone(), &columns)?, &columns)?, fields)
 }
 
 pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {

@@ -1,0 +1,15 @@
+# A cast to BYTEA kept its escapes
+
+**How it showed.** `'\x61'::BYTEA` was four bytes, and not equal to `'a'`. As text, bytes lacked the escapes that DuckDB writes.
+
+**Found by.** A tester who compared casts with DuckDB's.
+
+**Cause.** Arrow's cast copies the bytes. No column has that type, so nothing had been done about it.
+
+**Fix.** A text with a backslash is refused where it is cast to bytes or compared with them, since PostgreSQL and DuckDB read `\x6162` differently. Bytes are written as text as in DuckDB (`plan/dialect/spelling.rs`).
+
+**Test.** `test_bytes_are_not_read_*` in `tests/defects/test_functions.py`.
+
+**Cost.** Such bytes need `decode('6162', 'hex')`.
+
+**Who tried to break it.** Nobody yet.
