@@ -11,7 +11,7 @@ import sys
 import time
 import uuid
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import date, datetime, timezone
@@ -136,8 +136,11 @@ class Client:
         is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
         if is_pandas:
             data = _with_index(data)
+        elif isinstance(data, Mapping):
+            # Its columns are gone through twice.
+            data = {name: list(values) if isinstance(values, Iterator) else values for name, values in data.items()}
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
-        if is_pandas:
+        if is_pandas or isinstance(data, Mapping):
             _require_one_kind_of_time(data, rows.schema)
         if load_id == "":
             raise ValueError("a load_id cannot be empty; leave it out for a random one")
@@ -300,8 +303,9 @@ def _with_index(frame: Any) -> Any:
 def _require_one_kind_of_time(frame: Any, schema: pa.Schema) -> None:
     """Arrow takes a column of objects for what its first is. It cuts the others to fit, and counts a number from 1970."""
     for field, (_, values) in zip(schema, frame.items()):
-        if pa.types.is_temporal(field.type) and values.dtype == object:
-            for value in values.dropna():
+        has_objects = values.dtype == object if hasattr(values, "dtype") else not isinstance(values, (pa.Array, pa.ChunkedArray))
+        if pa.types.is_temporal(field.type) and has_objects:
+            for value in values.dropna() if hasattr(values, "dropna") else values:
                 if pa.types.is_date(field.type) and isinstance(value, datetime):
                     raise ValueError(f"the column {field.name!r} has both dates and times; convert it to one")
                 if isinstance(value, Number) and not str(getattr(value, "dtype", "")).startswith("timedelta"):

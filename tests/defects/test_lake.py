@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 import zoneinfo
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -1864,3 +1865,121 @@ def test_a_folder_that_a_path_leaves_again_gives_no_column(up, tmp_path):
     write(tmp_path / "kind=a/other/a.csv", "n\n1\n"), (tmp_path / "kind=a/year=2025").mkdir()
     cluster.run("load", "t", "../other/a.csv", cwd=tmp_path / "kind=a/year=2025")
     assert cluster.sql("SELECT * FROM t") == [[1, "a"]]
+
+
+def test_a_timestamp_parameter_over_http_keeps_its_instant(up, tmp_path):
+    cluster, same = up(SMALL), ["2026-01-01T10:00:00+02:00", "2026-01-01 02:30:00-05:30", "2026-01-01T08:00:00Z", "2026-01-01 08:00:00.000000000"]
+    cluster.run("load", "t", write(tmp_path / "a.csv", f"at\n{same[0]}\n"))
+
+    def count(test, *texts):
+        values = [{"type": "TIMESTAMP", "value": text} for text in texts]
+        return cluster.sql(f'SELECT COUNT(*) FROM t WHERE "at" {test} $1', parameters=[values if test == "IN" else values[0]])
+
+    assert [count("=", text) for text in same] == [[[1]]] * len(same)
+    assert count("IN", "2026-01-02", same[0]) == count("<", "infinity") == count(">", "-infinity") == [[1]]
+    with pytest.raises(Refused, match="nanoseconds"):
+        count(">=", "2026-01-01 08:00:00.000000001")
+
+
+def test_a_uuid_is_the_same_text_in_a_list_as_in_a_column(up, tmp_path):
+    cluster, file, id = up(SMALL), tmp_path / "a.parquet", str(uuid.UUID(int=2**100 + 7))
+    duckdb.sql(f"COPY (SELECT id, [id, NULL] AS ids, MAP {{'k': {{'id': id}}}} AS named FROM (SELECT '{id}'::UUID AS id)) TO '{file}'")
+    cluster.run("load", "t", file)
+    [[own, ids, named]] = cluster.sql("SELECT * FROM t")
+    assert (own, json.loads(ids), json.loads(named)) == (id, [id, None], {"k": {"id": id}})
+
+
+@pytest.mark.parametrize("source", ["a.parquet", "n/t"])
+def test_a_load_says_that_it_takes_sixteen_bytes_for_a_uuid(up, tmp_path, source):
+    cluster, rows = up(SMALL), pa.table({"code": pa.array([b"ORDER-2026-00017"], pa.binary(16))})
+    write(tmp_path / "a.parquet", rows), iceberg(tmp_path).create_table("n.t", rows.schema).append(rows)
+    for flags in [["--type", "code=VARCHAR"], []]:
+        assert "as a UUID" in cluster.run("load", "t", tmp_path / source, *flags).stdout
+    assert column(cluster, "SELECT code FROM t") == [str(uuid.UUID(bytes=b"ORDER-2026-00017"))] * 2
+
+
+def test_python_cuts_no_time_of_a_dict(up):
+    cluster, day, moment = up(SMALL), datetime.date(2026, 1, 1), datetime.datetime(2026, 1, 2, 10)
+    client = ballpark.Client(cluster.urls, cluster.token)
+    mixed = {"both dates and times": [day, moment], "among its times": [moment, 5], "nanoseconds": [moment, pd.Timestamp(1)]}
+    for (refusal, values), kind in itertools.product(mixed.items(), [list, iter, lambda it: pd.Series(it, dtype=object)]):
+        with pytest.raises(ValueError, match=refusal):
+            client.load("t", {"a": kind(values)})
+    for kind in [list, iter, pa.array, pd.Series, np.array, lambda it: np.array(it, "datetime64[us]")]:
+        client.load("t", {"a": kind([moment, None])})
+    assert cluster.sql("SELECT COUNT(*), COUNT(a), MIN(a) FROM t") == [[12, 6, moment.isoformat()]]
+
+
+def test_a_pattern_hides_no_table_that_its_name_begins_with(embedded, tmp_path):
+    write(tmp_path / "orders.1.csv", "id\n1\n"), write(tmp_path / "new/orders.csv", "id\n1\n")
+    embedded.client.load("orders", pa.table({"id": [1, 2, 3]}))
+    for pattern in ["orders.*.csv", "n*/orders.csv"]:
+        assert embedded(f"SELECT COUNT(*) FROM orders WHERE NOT EXISTS (SELECT 1 FROM '{pattern}' WHERE id = orders.id)") == [[2]]
+        assert embedded(f"SELECT orders.id FROM '{pattern}'") == [[1]]
+
+
+def test_a_delta_table_whose_folder_seems_to_have_an_escape_is_read_by_its_own_log(up, tmp_path, store):
+    cluster, (s3, variables), folder = up(SMALL), store, tmp_path / "lake/made"
+    for n in (1, 2, 3):
+        deltalake.write_deltalake(folder, pa.table({"n": [n], "part": ["a b"]}), mode="append", partition_by=["part"])
+        n == 2 and deltalake.DeltaTable(folder).create_checkpoint()
+    deltalake.DeltaTable(folder).delete("n = 1")
+    folder.rename(tmp_path / "lake/my%20t")
+    deltalake.write_deltalake(folder, pa.table({"n": [9]})), folder.rename(tmp_path / "lake/my t")
+    for file in filter(Path.is_file, (tmp_path / "lake").rglob("*")):
+        s3.put_object(Bucket="lake", Key=str(file.relative_to(tmp_path / "lake")), Body=file.read_bytes())
+    for place in [tmp_path / "lake", "s3://lake"]:
+        cluster.run("load", "t", f"{place}/my%20t", env=variables), cluster.run("load", "u", f"{place}/my t", env=variables)
+    assert (column(cluster, "SELECT n FROM t ORDER BY n"), column(cluster, "SELECT n FROM u")) == ([2, 2, 3, 3], [9, 9])
+
+
+def test_old_timestamps_that_were_categorical_are_loaded(up, tmp_path):
+    cluster, file, moment = up(SMALL), tmp_path / "a.parquet", datetime.datetime(9999, 1, 2, 10)
+    pq.write_table(pa.table({"a": pa.array([moment, None]).dictionary_encode()}), file, use_deprecated_int96_timestamps=True)
+    cluster.run("load", "t", file)
+    assert column(cluster, "SELECT a FROM t ORDER BY a") == [moment.isoformat(), None]
+    pq.write_table(pa.table({"a": pa.array([1], pa.timestamp("ns")).dictionary_encode()}), file, use_deprecated_int96_timestamps=True)
+    assert not accepts(cluster, "load", "t", file)
+
+
+def test_a_script_stops_at_a_command_that_the_shell_lacks(up):
+    cluster = up(SMALL)
+    done = cluster.run("query", input="\\copy t from a.csv\nCREATE TABLE t AS SELECT 1 AS n;\n", check=False)
+    assert done.returncode == 1 and "no command" in done.stderr
+    assert "list the tables" in cluster.run("query", input="\\?\nCREATE TABLE t AS SELECT 1 AS n;\n").stdout
+
+
+@pytest.mark.parametrize("has_tokens", [True, False])
+def test_a_listing_that_goes_on_without_a_token_is_not_taken_for_whole(up, store, has_tokens):
+    cluster, (s3, variables) = up(SMALL), store
+    for n in range(5):
+        s3.put_object(Bucket="lake", Key=f"raw/{n}.csv", Body=f"n\n{n}\n")
+
+    class Link(http.server.BaseHTTPRequestHandler):
+        """Lists two keys at a time."""
+
+        def do_GET(self):
+            with contextlib.closing(http.client.HTTPConnection(variables["AWS_ENDPOINT_URL"].removeprefix("http://"))) as real:
+                real.request(self.command, self.path + "&max-keys=2" * ("list-type" in self.path), None, dict(self.headers))
+                reply = real.getresponse()
+                body, headers = reply.read(), reply.getheaders()
+            if "list-type" in self.path and not has_tokens:
+                body = body.replace(b"NextContinuationToken", b"NextMarker")
+                headers = [("Content-Length", len(body))]
+            self.send_response_only(reply.status)
+            for name, value in headers:
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Link) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        through = variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{link.server_port}"}
+        done = cluster.run("load", "t", "s3://lake/raw", env=through, check=False)
+        link.shutdown()
+    if has_tokens:
+        assert column(cluster, "SELECT n FROM t ORDER BY n") == [0, 1, 2, 3, 4]
+    else:
+        assert done.returncode == 1 and "no token" in done.stderr

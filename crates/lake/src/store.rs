@@ -161,10 +161,18 @@ async fn checked_listing(listing: HttpResponse) -> Result<HttpResponse, HttpErro
             .iter()
             .any(|root| text.contains(&format!("<{root}")))
     };
+    let failure = |why| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why)));
     match str::from_utf8(&body).ok().filter(is_listing) {
+        Some(text) if is_dead_end(text) => failure("its listing goes on, but has no token for the next page"),
         Some(text) => Ok(HttpResponse::from_parts(head, odd_keys::marked(text).into())),
-        None => Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other("its reply is no listing"))),
+        None => failure("its reply is no listing"),
     }
+}
+
+/// A store that knows only S3's first way of listing answers so, and the client would stop at its first page.
+fn is_dead_end(page: &str) -> bool {
+    let token = page.split_once("<NextContinuationToken>").filter(|(_, rest)| !rest.starts_with("</"));
+    page.contains("<IsTruncated>true<") && token.is_none()
 }
 
 /// As with AWS's own tools: the environment first, then the profile's files, and then the machine's role.

@@ -191,10 +191,10 @@ impl Files {
         Ok(Self { stem: stem(&absolute), pattern: absolute.display().to_string() })
     }
 
-    /// Whether its stem is all of its name, but for the extensions.
+    /// Whether its stem is all of its name, but for the extensions. A pattern has no such name.
     fn is_called_by_stem(&self) -> bool {
         let name = Path::new(&self.pattern).file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        name.split('.').next() == Some(&self.stem)
+        name.split('.').next() == Some(&self.stem) && Path::new(&self.pattern).exists()
     }
 
     /// What the tables of every version of these files begin with.

@@ -95,7 +95,12 @@ async fn obey(client: &Client, entry: &str, options: &mut Options) -> Result<()>
             options.format =
                 Some(Format::from_str(name, true).map_err(|why| Error::user("bad_request", why))?);
         }
-        _ => println!("{HELP}"),
+        [r"\?" | r"\h" | r"\help"] => println!("{HELP}"),
+        _ => {
+            let message =
+                format!(r"the shell has no command {}; \? lists those that it has", entry.trim_end());
+            return Err(Error::user("bad_request", message));
+        }
     }
     Ok(())
 }

@@ -11,6 +11,8 @@ use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use percent_encoding::percent_decode_str;
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,7 +29,8 @@ pub fn is_at(place: &str) -> Result<bool> {
 }
 
 pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
-    let (store, root) = root_of(place)?;
+    let (store, folder) = root_of(place)?;
+    let (store, root) = without_escapes(store, &folder)?;
     let engine = DefaultEngineBuilder::new(store).build();
     let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(unreadable)?;
     // The kernel asks only that the commits have no gap.
@@ -84,7 +87,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             (column.name.clone(), value.cloned())
         });
         files.push(File {
-            place: place_of(&root.join(&path).map_err(unreadable)?)?,
+            place: place_of(&folder.join(&path).map_err(unreadable)?)?,
             bytes: size as u64,
             version: format!("{size}-{:x}{STAMP_MARK}{modification_time}", xxh3_64(&marks)),
             constants: constants.collect(),
@@ -106,6 +109,16 @@ fn root_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Url)> {
     let mut root = Url::parse(split(place)?.0).map_err(unreadable)?;
     root.path_segments_mut().map_err(no_url)?.extend(key.parts()).push("");
     Ok((store, root))
+}
+
+/// The kernel decodes the paths of a log once too often, so it would seek that of `my%20t` in `my t`. Such a folder is
+/// shown to it as the root of a store.
+fn without_escapes(store: Arc<dyn ObjectStore>, folder: &Url) -> Result<(Arc<dyn ObjectStore>, Url)> {
+    let key = Path::from_url_path(folder.path()).map_err(unreadable)?;
+    if percent_decode_str(key.as_ref()).eq(key.as_ref().bytes()) {
+        return Ok((store, folder.clone()));
+    }
+    Ok((Arc::new(PrefixStore::new(store, key)), folder.join("/").map_err(unreadable)?))
 }
 
 fn place_of(url: &Url) -> Result<String> {

@@ -371,6 +371,7 @@ fn arrow_field(column: &Value) -> Result<Field> {
         Some("double") => DataType::Float64,
         Some("date") => DataType::Date32,
         Some("string" | "uuid" | "time") => DataType::Utf8,
+        Some("fixed[16]") => DataType::FixedSizeBinary(16),
         Some(other) if other.starts_with("timestamp") => {
             DataType::Timestamp(TimeUnit::Microsecond, other.contains("tz").then(|| "UTC".into()))
         }

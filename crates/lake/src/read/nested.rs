@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, StringViewArray, StringViewBuilder, UInt32Array, make_array,
-    new_empty_array, new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, FixedSizeBinaryArray, StringViewArray, StringViewBuilder,
+    UInt32Array, make_array, new_empty_array, new_null_array,
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
@@ -203,17 +203,29 @@ fn plain(values: &ArrayRef) -> Result<ArrayRef> {
         DataType::Dictionary(..) => plain(&undictionary(values)?)?,
         DataType::Time32(_) | DataType::Time64(_) => cast(values, &DataType::Utf8View)?,
         &UUID => {
-            let text = |bytes: &[u8]| uuid::Uuid::from_slice(bytes).unwrap_or_default().to_string();
-            Arc::new(values.as_fixed_size_binary().iter().map(|id| id.map(text)).collect::<StringViewArray>())
+            let texts = values.as_fixed_size_binary().iter().map(|id| id.map(uuid_text));
+            Arc::new(texts.collect::<StringViewArray>())
         }
         nested if nested.is_nested() => json(values)?,
         _ => values.clone(),
     })
 }
 
+/// Many writers do not mark a UUID as one, so any 16 fixed bytes are taken for it.
+pub fn is_uuid(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => is_uuid(values),
+        other => *other == UUID,
+    }
+}
+
+fn uuid_text(bytes: &[u8]) -> String {
+    uuid::Uuid::from_slice(bytes).unwrap_or_default().to_string()
+}
+
 fn json(values: &ArrayRef) -> Result<ArrayRef> {
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
-    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
+    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Items));
     // An encoder looks at all the items that its lists were cut from.
     let values = &take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
     let mut encoder =
@@ -228,13 +240,15 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Arrow would write NaN and infinity as null. Here they are strings, which cast back. For a date or a time that it
-/// cannot write it would write its error, so such a one is refused.
+/// cannot write it would write its error, so such a one is refused. A UUID is written as in a column of its own.
 #[derive(Debug)]
-struct Floats;
+struct Items;
 
 struct FloatEncoder(ArrayRef);
 
-impl EncoderFactory for Floats {
+struct UuidEncoder<'a>(&'a FixedSizeBinaryArray);
+
+impl EncoderFactory for Items {
     fn make_default_encoder<'a>(
         &self,
         _: &'a FieldRef,
@@ -244,6 +258,10 @@ impl EncoderFactory for Floats {
         if values.data_type().is_temporal() {
             let formatter = ArrayFormatter::try_new(values, &FormatOptions::new())?;
             (0..values.len()).try_for_each(|row| formatter.value(row).write(&mut String::new()))?;
+        }
+        if *values.data_type() == UUID {
+            let encoder = Box::new(UuidEncoder(values.as_fixed_size_binary()));
+            return Ok(Some(NullableEncoder::new(encoder, values.nulls().cloned())));
         }
         let doubles =
             values.data_type().is_floating().then(|| cast(values, &DataType::Float64)).transpose()?;
@@ -256,5 +274,11 @@ impl Encoder for FloatEncoder {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
         let value = self.0.as_primitive::<Float64Type>().value(row);
         out.extend(if value.is_finite() { format!("{value:?}") } else { format!("\"{value}\"") }.bytes());
+    }
+}
+
+impl Encoder for UuidEncoder<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend(format!("\"{}\"", uuid_text(self.0.value(row))).bytes());
     }
 }

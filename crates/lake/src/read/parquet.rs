@@ -347,6 +347,12 @@ fn in_safer_types(footer: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
                 (DataType::Timestamp(_, zone), Some(true)) => {
                     DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
                 }
+                // The library cannot decode them into a dictionary.
+                (DataType::Dictionary(_, values), Some(true))
+                    if let DataType::Timestamp(_, zone) = &**values =>
+                {
+                    DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+                }
                 (DataType::Utf8 | DataType::LargeUtf8, _) => DataType::Utf8View,
                 _ => leaf.clone(),
             },

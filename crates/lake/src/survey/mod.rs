@@ -22,7 +22,7 @@ pub(crate) use self::evidence::Kind;
 use self::look::{Look, Shape, look};
 use crate::list::Declared;
 use crate::options::{covers, is_inside};
-use crate::read::nested::{Leaf, leaves};
+use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
 use crate::read::values::TIMESTAMP;
 use crate::reading::{Column, Origin, find, unpadded};
@@ -321,6 +321,7 @@ impl Seen {
             (data_type != DataType::Utf8View, &self.evidence.about_blanks()),
             (has_zones && data_type == TIMESTAMP, "times with a zone are stored in UTC"),
             (known.is_none() && is(DataType::is_nested), "as JSON"),
+            (is(is_uuid), "its 16 bytes are written as a UUID"),
         ];
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");

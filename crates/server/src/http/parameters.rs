@@ -42,6 +42,7 @@ fn scalar(written: &RawValue) -> Result<String> {
         // As plain digits, a long list of them counts little toward the planner's limits.
         (_, Some("BIGINT"), Some(text)) if text.parse::<i128>().is_ok() => text.into(),
         (_, Some("DECIMAL"), Some(text)) => text::decimal(text),
+        (_, Some("TIMESTAMP"), Some(text)) => timestamp(text)?,
         (_, Some(sql_type), Some(text)) if TYPES.contains(&sql_type) => literal(Some(text), Some(sql_type)),
         _ => {
             let forms =
@@ -53,4 +54,15 @@ fn scalar(written: &RawValue) -> Result<String> {
             ));
         }
     })
+}
+
+/// A plain cast would drop an offset, which a load of the same text heeds, and any digits past a microsecond.
+fn timestamp(text: &str) -> Result<String> {
+    let (_, time) = text.split_once(':').unwrap_or_default();
+    let (_, fraction) = time.split_once('.').unwrap_or_default();
+    if fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0') {
+        let message = "a TIMESTAMP parameter has nanoseconds, which would be lost; round it first";
+        return Err(Error::user("bad_request", message));
+    }
+    Ok(literal(Some(text), Some(if time.contains(['+', '-']) { "TIMESTAMPTZ" } else { "TIMESTAMP" })))
 }
