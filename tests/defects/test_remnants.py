@@ -537,6 +537,73 @@ def test_a_table_that_an_earlier_release_let_be_named_like_a_staging_table_can_b
     assert "forbidden" in str(ask(cluster, "SELECT n FROM y", loader))
 
 
+def test_a_table_may_be_closed_whose_name_is_a_word_of_revoke(up):
+    cluster = up("--workers 1")
+    for name in ['"table"', '"view"', '"from"']:
+        cluster.sql(f"CREATE TABLE {name} AS SELECT 1 AS n")
+        cluster.sql(f"REVOKE SELECT ON {name} FROM PUBLIC")
+        assert "forbidden" in str(ask(cluster, f"SELECT n FROM {name}", cluster.tokens["reader"]))
+    assert "bad_sql" in ask(cluster, "REVOKE SELECT ON TABLE FROM PUBLIC")
+
+
+def test_the_first_reader_of_the_history_waits_for_its_table(up):
+    cluster = up("--workers 1")
+    cluster.sql("SELECT 1")
+    cluster.pause("worker-0")
+    waking = threading.Timer(1.3, cluster.resume, ["worker-0"])
+    waking.start()
+    began, reply = time.monotonic(), ask(cluster, "SELECT COUNT(*) > 0 FROM query_history")
+    waited = time.monotonic() - began
+    waking.join()
+    assert reply == [[True]] or waited >= 5, reply
+
+
+def test_a_slow_retirement_of_a_coordinator_is_not_taken_for_a_failure(up):
+    cluster = up("--workers 1 --coordinators 2")
+    cluster.manage("stop", "coordinator-1")
+
+    class SlowLink(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            with contextlib.closing(http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))) as onward:
+                onward.request(self.command, self.path, None, dict(self.headers))
+                reply = onward.getresponse()
+                time.sleep(2.5 if self.command == "DELETE" else 0)
+                with contextlib.suppress(OSError):
+                    self.send_response(reply.status)
+                    self.end_headers()
+                    self.wfile.write(reply.read())
+
+        do_DELETE = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), SlowLink) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        done = cluster.run("retire", "coordinator-1", check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{link.server_port}"})
+        link.shutdown()
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_coordinator_that_is_running_is_not_retired(up):
+    cluster = up("--workers 1")
+    expect(cluster.run("retire", "coordinator-0", check=False).returncode != 0, "it was retired")
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_backup_follows_one_whose_version_the_catalog_lost_before_any_worker_had_it(up):
+    cluster = up("--workers 2 --partitions 2")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+    cluster.kill("worker-0"), cluster.kill("worker-1")
+    cluster.http("PUT", "/v1/partitions/4")
+    (folder := cluster.folder / "backup").mkdir()
+    (folder / "backup.json").write_bytes(cluster.http("GET", "/v1/backup").read())
+    cluster.kill("coordinator-0"), shutil.rmtree(cluster.dir / "catalog"), cluster.manage("up")
+    for _ in range(5):
+        cluster.sql("INSERT INTO t VALUES (2)")
+    done = cluster.run("backup", folder, check=False)
+    expect("another cluster" not in done.stderr, done.stderr)
+    assert done.returncode == 0, done.stderr
+
+
 def test_a_publication_that_began_before_a_view_was_made_does_not_widen_it(up):
     cluster, key = with_payroll(up), "0123456789ab"
     loader = cluster.tokens["loader"]

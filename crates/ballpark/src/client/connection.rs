@@ -180,7 +180,10 @@ impl Client {
 
     /// Has a worker's copies made elsewhere, after which it leaves the cluster.
     pub(super) async fn retire(&self, worker: &str) -> Result<()> {
-        self.ask_any(Method::DELETE, &["workers", worker]).await.map(drop)
+        // A repeat would find no coordinator of that name, so one is not sent just because the first is slow.
+        self.patiently(|coordinator| self.request(coordinator, Method::DELETE, &["workers", worker]))
+            .await
+            .map(drop)
     }
 
     pub(super) async fn grow(&self, partitions: u32) -> Result<()> {
@@ -262,12 +265,15 @@ impl Client {
 
     /// For what may be repeated, and may take any time.
     pub(super) async fn put(&self, path: &[&str], body: &impl serde::Serialize) -> Result<Response> {
+        self.patiently(|coordinator| self.request(coordinator, Method::PUT, path).json(body)).await
+    }
+
+    async fn patiently(&self, request: impl Fn(&Coordinator) -> RequestBuilder) -> Result<Response> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();
-            let request = self.request(coordinator, Method::PUT, path).json(body);
             failures += 1;
-            match self.while_alive(coordinator, send(coordinator, request)).await {
+            match self.while_alive(coordinator, send(coordinator, request(coordinator))).await {
                 Err(error) if error.is_transient() && failures < self.first_attempts() => {
                     coordinator.note_failure()
                 }

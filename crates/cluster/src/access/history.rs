@@ -40,6 +40,8 @@ const WRITE_EVERY: Duration = Duration::from_millis(250);
 const LOAD_EVERY: Duration = Duration::from_secs(600);
 /// A query's first line is due at once, so a reader does not wait long for the latest entries.
 const READER_WAITS: Duration = Duration::from_secs(1);
+/// Unless there is no table yet, without which the query would fail.
+const FIRST_READER_WAITS: Duration = Duration::from_secs(5);
 /// Beyond this many that a full disk has not taken, the log has to do.
 const MOST_UNWRITTEN: usize = 20_000;
 const MOST_STATEMENT_BYTES: usize = 16 << 10;
@@ -269,10 +271,13 @@ impl Coordinator {
     pub async fn gather_history(self: &Arc<Self>) -> bool {
         let others = self.others();
         let others = join_all(others.iter().map(|other| self.peers.call(other, &LoadHistory)));
-        let all = async { tokio::join!(others, self.clone().load_history_aside()) };
-        timeout(READER_WAITS, all)
-            .await
-            .is_ok_and(|(others, own)| own.is_ok() && others.iter().all(Result::is_ok))
+        let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
+        let own = timeout(
+            if has_table { READER_WAITS } else { FIRST_READER_WAITS },
+            self.clone().load_history_aside(),
+        );
+        let (others, own) = tokio::join!(timeout(READER_WAITS, others), own);
+        matches!(own, Ok(Ok(()))) && others.is_ok_and(|others| others.iter().all(Result::is_ok))
     }
 
     /// Runs for as long as the coordinator does.

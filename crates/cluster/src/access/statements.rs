@@ -31,7 +31,7 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
     let change = match words[..] {
         ["show", "grants"] => return grants(caller, access).map(Some),
         ["show", "user", "settings"] => return settings(caller, access).map(Some),
-        [verb @ ("grant" | "revoke"), ref rest @ ..] => grant(verb == "grant", rest),
+        [verb @ ("grant" | "revoke"), ref rest @ ..] => grant(verb == "grant", rest, sql),
         ["alter", "user" | "role" | "group", ref rest @ ..] => set(rest)?,
         _ => return Ok(None),
     };
@@ -42,7 +42,9 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
     }
     match &change {
         // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
-        AccessChange::Grant { grantees, .. } if grantees.iter().any(|it| it == "all") && !quotes_all(sql) => {
+        AccessChange::Grant { grantees, .. }
+            if grantees.iter().any(|it| it == "all") && !quotes(sql, "all") =>
+        {
             let advice = "write PUBLIC for everybody, and name those who have grants of their own";
             Err(Error::user("bad_sql", format!("a grant is not to or from ALL; {advice}")))
         }
@@ -82,8 +84,8 @@ pub fn lists_projections(sql: &str) -> bool {
     sql.len() < 100 && words(sql) == ["show", "projections"]
 }
 
-fn quotes_all(sql: &str) -> bool {
-    tokens(sql).contains(&Token::make_word("all", Some('"')))
+fn quotes(sql: &str, word: &str) -> bool {
+    tokens(sql).contains(&Token::make_word(word, Some('"')))
 }
 
 fn require_same_relations(sql: &str, snapshot: &Snapshot) -> Result<()> {
@@ -108,19 +110,25 @@ fn words(sql: &str) -> Vec<String> {
     tokens(sql).into_iter().filter_map(word).collect()
 }
 
-fn grant(may_read: bool, words: &[&str]) -> Option<AccessChange> {
+fn grant(may_read: bool, words: &[&str], sql: &str) -> Option<AccessChange> {
     let ["select" | "all", "on", rest @ ..] = words else { return None };
-    let at = rest.iter().position(|word| *word == if may_read { "to" } else { "from" })?;
+    let preposition = if may_read { "to" } else { "from" };
     let name = |words: &[&str]| match words {
         [name] | ["public", ".", name] => Some(name.to_string()),
         _ => None,
     };
     let list = |words: &[&str]| words.split(|word| *word == ",").map(name).collect::<Option<Vec<_>>>();
-    let relations = match &rest[..at] {
-        ["all", "tables"] | ["all", "tables", "in", "schema", "public"] => Vec::new(),
-        ["table" | "view", names @ ..] | names => list(names)?,
-    };
-    Some(AccessChange::Grant { relations, grantees: list(&rest[at + 1..])?, may_read })
+    // A name in quotes may be any of these words.
+    rest.iter().positions(|word| *word == preposition).find_map(|at| {
+        let relations = match &rest[..at] {
+            ["all", "tables"] | ["all", "tables", "in", "schema", "public"] => Vec::new(),
+            all @ [first @ ("table" | "view"), names @ ..] => {
+                list(names).or_else(|| list(all).filter(|_| quotes(sql, first)))?
+            }
+            names => list(names)?,
+        };
+        Some(AccessChange::Grant { relations, grantees: list(&rest[at + 1..])?, may_read })
+    })
 }
 
 fn set(words: &[&str]) -> Result<Option<AccessChange>> {

@@ -218,6 +218,13 @@ impl Coordinator {
         self.snapshot_to_read(false).await?;
         let known = self.catalog.known();
         let changed = self.plan_aside(caller, move || Ok(ballpark_plan::changed_views(&known))).await?;
+        let backup = self.listed(changed);
+        // A version that the catalog loses would make this cluster seem another to the next backup.
+        self.offer_to_witnesses(backup.snapshot).await;
+        Ok(backup)
+    }
+
+    fn listed(&self, changed_views: BTreeSet<String>) -> Backup {
         // The tables must be of the very version that the receipts are of.
         let history = self.catalog.referenced();
         let snapshot = history.latest();
@@ -230,14 +237,14 @@ impl Coordinator {
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names =
             snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staged_by_a_load(name));
-        let unsound = unsound_views(snapshot, changed);
+        let unsound = unsound_views(snapshot, changed_views);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),
             false => (name.clone(), snapshot.access.readers_of(name).clone()),
         });
         let created = snapshot.projections.values().filter(|it| it.reason.is_none());
         let admins_views = snapshot.views.iter().filter(|(_, view)| view.is_an_admins());
-        Ok(Backup {
+        Backup {
             admins_views: Some(admins_views.map(|(name, _)| name.clone()).collect()),
             projections: created
                 .map(|it| (it.name.clone(), ballpark_plan::spelled(&it.definition)))
@@ -250,7 +257,7 @@ impl Coordinator {
             tables,
             views: snapshot.views.iter().map(|(name, view)| (name.clone(), view.sql.clone())).collect(),
             access: snapshot.access.backed_up(),
-        })
+        }
     }
 
     pub async fn restore_access(&self, access: BackedUpAccess, caller: &Caller) -> Result<()> {

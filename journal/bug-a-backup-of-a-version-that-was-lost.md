@@ -1,0 +1,17 @@
+# A backup's folder was refused after the catalog had lost its version
+
+**How it showed.** The catalog was lost just after a backup, and caught up from the workers with all that had been acknowledged. Every later backup into that folder was refused as one of another cluster.
+
+**Found by.** A tester of operations.
+
+**Cause.** The backup was of a version that no worker had mirrored yet, such as a compaction's, so the cluster's history came to differ from the folder's.
+
+**Fix.** A backup gives the witnesses a moment to mirror its version, as a query does.
+
+**What is left.** If they are down or slow just then, it still happens. The backup would have to record which version they had, and that was not tried. Nothing is lost: give the job a new folder.
+
+**Test.** `test_a_backup_follows_one_whose_version_*` in tests/defects/test_remnants.py shows what is left, and is expected to fail. No test shows the window that was closed.
+
+**Cost.** A backup can wait that moment.
+
+**Who tried to break it.** Nobody yet.
