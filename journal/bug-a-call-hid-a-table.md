@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case and tried seven queries with calls, aliases, `WITH` and a struct, and found no wrong answer. A query that reads one file by two calls with no alias, and writes `orders.id`, ran before and is now refused.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case, and loaded or synced tables that were empty, had a checkpoint at version 0, had a compacted log or had been restored. None of those was refused.

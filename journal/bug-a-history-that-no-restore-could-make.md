@@ -12,4 +12,4 @@
 
 **Cost.** A view of it must be made again by hand.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, dropped, renamed and added a column of the history under the earlier release, upgraded, and restored a backup into a new cluster. All three restores were whole.

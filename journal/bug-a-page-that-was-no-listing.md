@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case with both kinds of page, which `load` and `sync` refused, and loaded through sound listings of 300 pages. Only stand-ins for S3 were tried.

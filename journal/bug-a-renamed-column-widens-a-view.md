@@ -26,4 +26,5 @@ Availability: a column that a view takes by its place, under a list of names or 
 **Who tried to break it.** A second engineer, who did not write it, tried 20 changes under views with subqueries and joins, also by `--merge-schema` and as a loader.
 Most were refused, or left the view the same or failing. Three showed hidden values: two that were made while an earlier renaming, of a column or of the table, had
 left the view failing, and one under a view that names the columns of a `*` by position.
-Nobody has yet tried to break the digest.
+A third tried the digest with some 50 views through a restart, a restore, another coordinator, loads and changes of columns, and none stopped sharing without cause. Four came to show more: under a list of names where the columns' names had
+spaces, in a `UNION` whose sides had different names, by `IN (SELECT *)` of a table that was made again, and by `* EXCLUDE (pay)` once `pay` was renamed and added anew. After a return to the code before, a loader's views of views lent nothing until the next upgrade.

@@ -13,4 +13,4 @@
 
 **Cost.** That refusal. Where both spellings exist, a change needs quotes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case and tried 24 statements with such names, an export and a restore, and found none that missed in silence. A grantee who is spelled like such a table needs quotes too.

@@ -12,4 +12,4 @@
 
 **Cost.** A file that leaves its table and is added again unchanged counts as a change. An earlier release's `sync` takes every file that this one loaded for changed. The embedded cluster loads its copy of a table once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case, and synced tables that the code before had loaded, through appends, merged manifests, a compacted log, a checkpoint and a Delta restore. No file was taken for changed or loaded twice.

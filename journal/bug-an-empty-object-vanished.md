@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried `{}` inside an object, in a list, as a whole row, and beside NULL and a number. Each was noted, kept or refused.

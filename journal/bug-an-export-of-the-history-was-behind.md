@@ -12,4 +12,4 @@
 
 **Cost.** Either can take a second longer. An export's reply may have the header `ballpark-notice`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case, and made backups with a coordinator paused, a worker paused and two of three workers dead: each ended within 2 s. With the coordinator paused an export warned that rows may be lacking, and a backup did not.

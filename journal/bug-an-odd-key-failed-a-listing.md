@@ -12,4 +12,4 @@
 
 **Cost.** Each page of a listing is copied once more. A key that has the noncharacter U+FDD0, which is the mark, is refused too.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, read the change and ran its tests, and found nothing. No other keys were tried.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, read the change, ran its test, and repeated a load to the old name by the command line. The new name was not told.

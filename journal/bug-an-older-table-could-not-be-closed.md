@@ -13,4 +13,4 @@ whose staging key spells that name needs them too.
 
 **Cost.** Grants on such a table that had been without effect now have it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran its test, and staged and published loads as a loader who was granted only the table. Those still work.

@@ -13,4 +13,4 @@
 
 **Cost.** One more exchange with the holders for each correction that is made again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reran the case with the workers retired and with their disks wiped, and undid a replacement under eight corrections with a worker paused, and dead. Each undo left the right rows.

@@ -34,4 +34,5 @@ Another, who did not write the search outside `data`, named the files of seven l
 two that were made with a `write.metadata.path` loaded their deleted rows, even from `data`.
 Another, who did not write the search beside `data`, named such a table's folder, its `data`, a pattern and a link, and tried hashed folders. All were refused, and a plain file with a UUID
 beside other tables loaded. But with `write.data.path` set too, the files loaded with their deleted rows. And the refusal's advice, to load the table's folder, is refused in turn.
-Both are mended. Nobody has yet tried to break that.
+Both are mended. Another then loaded plain files with such names beside a circle of links, a pipe and false metadata, and none was refused but one under a table's `write.data.path`.
+The search listed each folder to its end, so one file beside a folder of 300,000 objects took 315 requests in place of 12.
