@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
+**What is left.** A parameter is bound in parentheses, and a number with its cast, so it was refused where only a constant is read. A format or a zone may now be one: `test_a_format_and_a_zone_*`.
+The offset of a frame and the number of an `INTERVAL` may not, and [an empty list](bug-a-list-was-taken-for-one-text.md) may only filter a query. No fix was tried for those. `test_a_parameter_may_stand_*` in `tests/defects/test_remnants.py` is expected to fail.
+
 **Who tried to break it.** Nobody yet.

@@ -393,6 +393,14 @@ def test_a_span_a_time_of_day_and_a_uuid_may_be_parameters(up, mark):
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test} = {mark}", [value]).fetchall() == [(1,)]
 
 
+def test_a_format_and_a_zone_may_be_parameters(up):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t AS SELECT TIMESTAMP '2026-01-02 03:04:05' AS a")
+    with postgres(cluster, cluster.token) as db:
+        sql = "SELECT strftime(a, %s), to_char(a, %s), a AT TIME ZONE 'UTC' AT TIME ZONE %s FROM t"
+        assert db.execute(sql, ["%Y/%d", "HH24:MI", "Europe/Oslo"]).fetchall() == [("2026/02", "03:04", datetime.datetime(2026, 1, 2, 4, 4, 5))]
+
+
 def test_a_table_may_be_named_like_a_function(up):
     cluster = up(ONE)
     with postgres(cluster, cluster.token) as db:

@@ -740,3 +740,16 @@ def test_a_backups_folder_takes_another_after_the_catalog_has_lost_that_snapshot
 @pytest.mark.xfail(raises=Refused)
 def test_a_table_that_is_named_like_a_keyword_can_be_closed(up):
     up("--workers 1").sql('REVOKE SELECT ON "from" FROM PUBLIC')
+
+
+@pytest.mark.xfail(raises=psycopg.Error)
+@pytest.mark.parametrize(
+    "value, parameter",
+    [("SUM(n) OVER (ORDER BY n ROWS %s PRECEDING)", 1), ("day(DATE '2026-01-31' + INTERVAL (%s) DAY)", 1), ("(n <> ALL(%s))::INT", [])],
+    ids=["frame", "interval", "empty"],
+)
+def test_a_parameter_may_stand_where_a_constant_does(up, value, parameter):
+    cluster = up("--workers 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    with postgres(cluster) as db:
+        assert db.execute(f"SELECT {value} FROM t", [parameter]).fetchall() == [(1,)]

@@ -123,7 +123,12 @@ fn has_clauses(call: &Function) -> bool {
 
 /// What a literal has between its quotes.
 pub fn text_of(expr: &Expr) -> Option<String> {
-    if let Expr::Value(value) = expr { value.value.clone().into_string() } else { None }
+    match expr {
+        Expr::Value(value) => value.value.clone().into_string(),
+        // So a parameter is bound.
+        Expr::Nested(inner) => text_of(inner),
+        _ => None,
+    }
 }
 
 /// A format of DuckDB's `strftime`. DataFusion's is `chrono`'s, in which a few letters mean something else.
