@@ -753,3 +753,25 @@ def test_a_parameter_may_stand_where_a_constant_does(up, value, parameter):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
     with postgres(cluster) as db:
         assert db.execute(f"SELECT {value} FROM t", [parameter]).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=False)
+def test_a_shuffled_join_in_small_steps_costs_little_more_than_at_once(up):
+    """It compares time on the processor, which varies."""
+    cluster = up("--workers 2 --layout fixed")
+    for table in "ab":
+        cluster.load(table, "SELECT i AS id, (hash(i) % 100000)::BIGINT AS k, i % 97 AS v FROM range(300000) r(i)", "--shard-key id")
+    sql = "SELECT COUNT(*) FROM a JOIN b ON a.k = b.k WHERE a.v < b.v"
+    lookups = ["cached_lookups", "sought_lookups", "gathered_lookups", "partitioned_lookups"]
+
+    def ticks():
+        stats = [Path(f"/proc/{node['pid']}/stat").read_text() for node in cluster.nodes.values()]
+        return sum(int(field) for stat in stats for field in stat.rsplit(")", 1)[1].split()[11:13])
+
+    def cost(**fields):
+        before = ticks()
+        cluster.check(sql, without=lookups, **fields)
+        return ticks() - before
+
+    at_once, in_steps = cost(), cost(max_step=0.04)
+    expect(in_steps < 5 * at_once, (at_once, in_steps))
