@@ -40,7 +40,11 @@ A second engineer, who did not write it, found that this costs more than it seem
 0.3 s before and now has no end (8 and 25 s were waited). A left join to `SELECT id, MAX(k) AS k .. GROUP BY id` has no end in 8 s in either build. Keys that are constant, shifted, grouped or made by a `CASE` held.
 
 After that: a key that keeps a column's values apart repeats as that column does (`repeats_as`). Those are its casts, multiples, `abs`, `NULLIF`, changes of case and trims, and a `COALESCE` with a constant, for which its NULLs are counted too.
-`MIN`, `MAX` and the like of a group repeat as their argument does. `test_a_hot_key_is_dropped_by_whichever_*` shows it. Nobody has tried to break that yet.
+`MIN`, `MAX` and the like of a group repeat as their argument does. `test_a_hot_key_is_dropped_by_whichever_*` shows it.
+
+A tester who did not write it found two left joins that had taken under a second, and now had no end in 8 s: to the `MAX` of a key that repeats only inside its groups, and on `rtrim(code, '0123456789')`.
+
+After that: the repeats of a group's own key are taken off, and a trim counts only with no list of letters. `test_a_key_is_not_taken_for_hot_*` shows it. Nobody has tried to break that yet.
 
 **What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM` is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
 Two cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.

@@ -119,6 +119,7 @@ def test_bytes_are_not_read_or_written_with_their_escapes_left_as_they_are(up):
         assert rows_or_refusal(cluster, f"SELECT {value} FROM t") is None
     cluster.check("SELECT s::BYTEA::TEXT, s::BYTEA = 'a' FROM t WHERE s NOT LIKE 'say%'")
     assert cluster.sql("SELECT encode('ab'::BYTEA, 'hex'), decode('61', 'hex') = 'a'") == [["6162", True]]
+    assert cluster.sql("SELECT decode('eyJhIjoxfQ==', 'base64')::TEXT, TRY_CAST(decode('ff', 'hex') AS TEXT)") == [['{"a":1}', None]]
 
 
 def test_nullif_of_a_finer_type_computes_a_random_or_deep_value_once(up):

@@ -101,6 +101,23 @@ def test_a_hot_key_is_dropped_by_whichever_of_two_joins_does_not_pair_it(start, 
         assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
 
+@pytest.mark.parametrize(
+    "key, rows",
+    [("k", "SELECT id, MAX(k) AS k FROM c GROUP BY id"), ("j", "SELECT id, rtrim(code, '0123456789') AS code FROM c")],
+    ids=["folded", "trimmed"],
+)
+def test_a_key_is_not_taken_for_hot_once_it_is_folded_nor_for_cold_once_it_is_cut(start, key, rows):  # noqa: F811
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, if(i % 10 = 0, -1, i) AS j, i % 97 AS v FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", "SELECT if(i % 2 = 0, 0, i) AS k, if(k = 0, 'P', 'Q' || k) AS code, i % 89 AS v FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i // 5 AS id, i // 5 AS k, 'P' || i AS code FROM range(500000) r(i)", "--shard-key id")
+    on = "c.k = b.k" if key == "k" else "c.code = b.code"
+    sql = f"SELECT SUM(a.v + b.v) FROM a JOIN {{}} ON a.{key} = b.k LEFT JOIN ({rows}) c ON {on} WHERE c.id IS NULL"
+    query = Query(cluster, sql.format("b"))
+    assert query.outcome(15) == "exact"
+    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
+
+
 def test_arithmetic_in_a_subquerys_key_fails_only_on_rows_that_have_a_partner(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")

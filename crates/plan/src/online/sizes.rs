@@ -20,8 +20,8 @@ const VALUES_TO_SPARE: f64 = 4.0;
 const SELECTIVE: f64 = 0.5;
 /// A fold by a column with fewer values than this leaves few rows of a hot key.
 const FEW_VALUES: f64 = 1000.0;
-/// These give few values of their first argument the same result.
-const KEEP_APART: [&str; 7] = ["abs", "nullif", "lower", "upper", "btrim", "ltrim", "rtrim"];
+/// These give few values the same result, if they have only one argument.
+const KEEP_APART: [&str; 6] = ["abs", "lower", "upper", "btrim", "ltrim", "rtrim"];
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(
@@ -188,11 +188,11 @@ pub fn repeats_as(key: &Expr) -> Option<(&Expr, bool)> {
         Expr::Column(_) => Some((key, false)),
         Expr::Cast(it) if matches!(it.field.data_type(), DataType::Date32 | DataType::Boolean) => None,
         Expr::Cast(Cast { expr: value, .. }) | Expr::Negative(value) => repeats_as(value),
-        Expr::ScalarFunction(call)
-            if KEEP_APART.contains(&call.name()) && call.args.iter().skip(1).all(is_constant) =>
-        {
-            repeats_as(call.args.first()?)
-        }
+        Expr::ScalarFunction(call) => match &call.args[..] {
+            [value] if KEEP_APART.contains(&call.name()) => repeats_as(value),
+            [value, other] if call.name() == "nullif" && is_constant(other) => repeats_as(value),
+            _ => None,
+        },
         // A COALESCE.
         Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) })
             if let [(test, value)] = &when_then_expr[..]

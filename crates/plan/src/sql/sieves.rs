@@ -184,7 +184,11 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
             by_name()
         }
         LogicalPlan::Aggregate(it) if guess.is_some() => {
-            picked(it, at).map_or(0.0, |value| repeats(value, &it.input, guess))
+            let Some(value) = picked(it, at) else { return 0.0 };
+            // The rows of one group, which may all have that value, become one.
+            let keys = it.group_expr.iter().map(|key| repeats(key, &it.input, Some(Guess::Likely)));
+            let folded = keys.reduce(f64::min).filter(|_| at >= it.group_expr.len());
+            (repeats(value, &it.input, guess) - folded.unwrap_or(0.0)).max(0.0)
         }
         _ => 0.0,
     }
