@@ -6,13 +6,13 @@
 
 **Cause.** Their binary forms were not read, and their texts were given no type.
 
-**Fix.** Both are read (`postgres/values.rs`). A UUID becomes the text with hyphens that a load makes of one.
+**Fix.** Both are read (`postgres/values.rs`). A UUID is refused, with the advice to pass a text, since nothing says how a column spells its UUIDs.
 
-**Test.** `test_a_span_a_time_of_day_and_a_uuid_may_be_parameters` in `tests/defects/test_drivers.py`.
+**Test.** `test_a_span_and_a_time_of_day_*` in `tests/defects/test_drivers.py`.
 
-**Cost.** None.
+**Cost.** A UUID that came in the text format, and was spelt like its column's, is refused too.
 
 **What is left.** A parameter is bound in parentheses, and a number with its cast, so it was refused where only a constant is read. A format or a zone may now be one: `test_a_format_and_a_zone_*`.
 The offset of a frame and the number of an `INTERVAL` may not, and [an empty list](bug-a-list-was-taken-for-one-text.md) may only filter a query. No fix was tried for those. `test_a_parameter_may_stand_*` in `tests/defects/test_remnants.py` is expected to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it found that the first fix, which gave a UUID its hyphens and small letters, matched nothing in a column of capitals or bare digits, so that a `DELETE` with `<> ALL` took every row. That part was undone.

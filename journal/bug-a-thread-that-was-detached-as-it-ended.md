@@ -9,8 +9,8 @@
 **Fix.** Those threads wait, before they end, until they have been detached. A reader of Parquet begins only after that, and the parsers of a text that has failed are joined.
 Two threads are left as they were, since a moment's delay is not enough to meet them: a sandbox's watcher, which outlives it by 0.1 s, and one that has just retired for being idle.
 
-**Test.** `test_no_thread_ends_while_it_is_being_detached` in `tests/defects/test_runaways.py`, which makes each detaching slow.
+**Test.** `test_no_thread_of_a_sandbox_ends_while_it_is_being_detached` in `tests/defects/test_runaways.py`, which makes each such detaching slow. The other threads have no test.
 
 **Cost.** A load of text that fails waits for the few batches that are being parsed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it found that the first test, which watched every thread of a client too, failed if one had retired for being idle. It now watches only a sandbox's.

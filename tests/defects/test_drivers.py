@@ -382,14 +382,17 @@ def test_a_publication_with_a_misspelt_field_is_refused(up):
 
 
 @pytest.mark.parametrize("mark", ["%t", "%b"])
-def test_a_span_a_time_of_day_and_a_uuid_may_be_parameters(up, mark):
+def test_a_span_and_a_time_of_day_may_be_parameters_and_a_uuid_is_not_guessed_at(up, mark):
     cluster, key, noon = up(ONE), uuid.UUID(int=0xABC << 100), datetime.datetime(2026, 1, 1, 12)
-    cluster.sql(f"CREATE TABLE t AS SELECT '{key}' AS id, TIMESTAMP '{noon}' AS a, TIMESTAMP '{noon}' + INTERVAL 25 HOUR AS b")
+    cluster.sql(f"CREATE TABLE t AS SELECT upper('{key}') AS id, TIMESTAMP '{noon}' AS a, TIMESTAMP '{noon}' + INTERVAL 25 HOUR AS b")
     with postgres(cluster, cluster.token) as db:
         for span in [datetime.timedelta(*parts) for parts in [(0,), (1, 3600), (1, 3600, 1), (-2, 5, 7), (400,), (0, 86399, 999999)]]:
             asked = db.execute(f"SELECT a + {mark}, b - a >= {mark} FROM t", [span, span])
             assert asked.fetchall() == [(noon + span, datetime.timedelta(hours=25) >= span)]
-        for test, value in [("id", key), ("a::TIME", noon.time())]:
+        for test, value in [(f"<> {mark}", key), (f"<> ALL({mark})", [key])]:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="pass it as one"):
+                db.execute(f"DELETE FROM t WHERE id {test}", [value])
+        for test, value in [("id", str(key).upper()), ("a::TIME", noon.time())]:
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test} = {mark}", [value]).fetchall() == [(1,)]
 
 

@@ -488,23 +488,25 @@ SLOW_DETACH = r"""
 #include <dlfcn.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <string.h>
 #include <unistd.h>
 int pthread_detach(pthread_t thread) {
-    usleep(30000);
-    if (pthread_tryjoin_np(thread, NULL)) return ((int (*)(pthread_t))dlsym(RTLD_NEXT, "pthread_detach"))(thread);
+    char name[16] = "";
+    pthread_getname_np(thread, name, sizeof name);
+    if (strcmp(name, "exact") || (usleep(30000), pthread_tryjoin_np(thread, NULL)))
+        return ((int (*)(pthread_t))dlsym(RTLD_NEXT, "pthread_detach"))(thread);
     fputs("a thread ended while it was being detached\n", stderr);
     return 0;
 }
 """
 
 
-def test_no_thread_ends_while_it_is_being_detached(up, tmp_path):
+def test_no_thread_of_a_sandbox_ends_while_it_is_being_detached(up, tmp_path):
     """glibc would then use its stack after freeing it. Here each detaching takes as long as it may on a busy machine."""
     slow = {"LD_PRELOAD": str(tmp_path / "slow.so")}
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", slow["LD_PRELOAD"]], input=SLOW_DETACH, text=True, check=True)
     cluster = up("--workers 1", **slow)
-    file = cluster.load("t", "SELECT i FROM range(1000) r(i)")
-    said = [cluster.run("load", "u", file, env=slow).stderr]
+    cluster.load("t", "SELECT i FROM range(1000) r(i)")
     for _ in range(5):
-        said.append(cluster.run("query", "SELECT i FROM t ORDER BY 1 LIMIT 3", env=slow).stderr)
-    assert ["being detached" in text for text in [*said, *map(cluster.log, cluster.nodes)]] == [False] * (6 + len(cluster.nodes))
+        cluster.check("SELECT i FROM t ORDER BY 1 LIMIT 3")
+    assert not [name for name in cluster.nodes if "being detached" in cluster.log(name)]

@@ -167,6 +167,11 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
 /// A parameter as a SQL expression that holds nothing but its value.
 pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
     let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
+    // No one spelling would match in every column.
+    if kind == Type::UUID && value.is_some() {
+        let message = "a UUID is stored as a text; pass it as one, spelt as its column has it";
+        return Err(Error::user("unsupported", message));
+    }
     let unreadable = || Error::user("bad_value", format!("a parameter cannot be read as {kind}"));
     let read = |bytes: &[u8]| {
         if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
@@ -186,19 +191,9 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         Type::TIMESTAMPTZ => Some("TIMESTAMPTZ"),
         Type::TIME => Some("TIME"),
         Type::INTERVAL => Some("INTERVAL"),
-        Type::UUID if let Some(uuid) = value => {
-            return Ok(text::literal(Some(&hyphenated(uuid).ok_or_else(unreadable)?), None));
-        }
         _ => None,
     };
     Ok(text::literal(value, sql_type))
-}
-
-/// A UUID is stored as such a text, and psycopg sends it as bare digits.
-fn hyphenated(uuid: &str) -> Option<String> {
-    let digits = uuid.trim_matches(['{', '}']).replace('-', "").to_lowercase();
-    let is_sound = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
-    is_sound.then(|| [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-"))
 }
 
 fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
@@ -221,7 +216,6 @@ fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
             let (micros, days) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?);
             format!("{} months {days} days {micros} microseconds", bytes.try_get_i32().ok()?)
         }
-        Type::UUID => format!("{:032x}", bytes.try_get_u128().ok()?),
         Type::NUMERIC => read_numeric(bytes)?,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::UNKNOWN => {
             String::from_utf8(bytes.into()).ok()?
