@@ -118,6 +118,7 @@ def test_bytes_are_not_read_or_written_with_their_escapes_left_as_they_are(up):
     for value in [r"'\x61'::BYTEA = 'a'::BYTEA", r"'a'::BYTEA = '\x61'", r"'a'::BYTEA IN ('\x61', 'b')", r"TRY_CAST('\x61' AS BYTEA)", "s::BYTEA"]:
         assert rows_or_refusal(cluster, f"SELECT {value} FROM t") is None
     cluster.check("SELECT s::BYTEA::TEXT, s::BYTEA = 'a' FROM t WHERE s NOT LIKE 'say%'")
+    cluster.check("SELECT s::BYTEA || 'c', concat(s::BYTEA, 'c'), (s::BYTEA || s::BYTEA)::TEXT FROM t WHERE s NOT LIKE 'say%'")
     assert cluster.sql("SELECT encode('ab'::BYTEA, 'hex'), decode('61', 'hex') = 'a'") == [["6162", True]]
     assert cluster.sql("SELECT decode('eyJhIjoxfQ==', 'base64')::TEXT, TRY_CAST(decode('ff', 'hex') AS TEXT)") == [['{"a":1}', None]]
 

@@ -149,8 +149,10 @@ impl Adapter {
         self.respell_patterns(&mut expr);
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
-                self.write(left);
-                self.write(right);
+                if !(self.type_of(left).is_binary() && self.type_of(right).is_binary()) {
+                    self.write(left);
+                    self.write(right);
+                }
                 return Ok(Kernel::Short.of(vec![expr]));
             }
             Expr::ScalarFunction(call) if let Some(bounded) = Lengthening::of(&call.func) => {

@@ -43,9 +43,6 @@ impl Adapter {
             }
             DataType::Float32 if from == DataType::Float64 => Kernel::Single.apply(value),
             _ if to.is_binary() && from.is_string() => respell(value, Spelling::ForBytes),
-            // There is no other way to decode a text, and DuckDB has no such function.
-            _ if to.is_string() && matches!(value, Expr::ScalarFunction(it) if it.name() == "decode") => {}
-            _ if to.is_string() && from.is_binary() => respell(value, Spelling::OfBytes),
             _ if to.is_string() => self.write(value),
             _ if let Some(infinite) = text_of(value).and_then(|text| infinity::named(text, to)) => {
                 *value = infinite
@@ -88,7 +85,9 @@ impl Adapter {
 
     /// Readies a value to be taken as text.
     pub fn write(&self, value: &mut Expr) {
-        if let Some(spelling) = Spelling::writing(&self.type_of(value)) {
+        // There is no other way to decode a text, and DuckDB has no such function.
+        let is_decoded = matches!(value, Expr::ScalarFunction(it) if it.name() == "decode");
+        if let Some(spelling) = Spelling::writing(&self.type_of(value)).filter(|_| !is_decoded) {
             respell(value, spelling);
         }
     }

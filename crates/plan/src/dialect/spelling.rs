@@ -62,6 +62,7 @@ impl Spelling {
     pub fn writing(of: &DataType) -> Option<Self> {
         match of {
             DataType::Timestamp(..) | DataType::Time64(_) | DataType::Date32 => Some(Self::OfTime),
+            _ if of.is_binary() => Some(Self::OfBytes),
             _ => of.is_floating().then_some(Self::OfFloat),
         }
     }
