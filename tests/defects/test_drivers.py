@@ -396,6 +396,15 @@ def test_a_span_and_a_time_of_day_may_be_parameters_and_a_uuid_is_not_guessed_at
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test} = {mark}", [value]).fetchall() == [(1,)]
 
 
+def test_the_end_of_a_day_may_be_a_parameter(up):
+    """It is what JDBC sends for `LocalTime.MAX`."""
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t AS SELECT '23:59:59.999999' AS s")
+    with postgres(cluster, cluster.token) as db:
+        reply = db.pgconn.exec_params(b"SELECT COUNT(*) FROM t WHERE s < $1", [b"24:00:00"], [psycopg.postgres.types["time"].oid])
+        assert not reply.error_message and reply.get_value(0, 0) == b"1"
+
+
 def test_a_format_and_a_zone_may_be_parameters(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE t AS SELECT TIMESTAMP '2026-01-02 03:04:05' AS a")

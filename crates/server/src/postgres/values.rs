@@ -189,6 +189,8 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         Type::DATE => Some("DATE"),
         Type::TIMESTAMP => Some("TIMESTAMP"),
         Type::TIMESTAMPTZ => Some("TIMESTAMPTZ"),
+        // JDBC rounds the last moment of a day up to this, which no TIME here can hold.
+        Type::TIME if value == Some("24:00:00") => return Ok("CAST('23:59:59.999999999' AS TIME)".into()),
         Type::TIME => Some("TIME"),
         Type::INTERVAL => Some("INTERVAL"),
         _ => None,
