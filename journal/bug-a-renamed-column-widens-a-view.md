@@ -19,12 +19,15 @@ it. Where it differs, neither that view nor any over it lends anything, and a ba
 may bring back the meaning that was stored. `test_a_table_that_is_made_again_*`, `test_a_view_whose_names_have_come_*`, `test_neither_a_restart_*` and `test_views_go_on_sharing_*` test it.
 
 **What that cost.** Format: a view's text has one more comment, which earlier releases pass over. A view is planned once more when it is made, and for each backup, and its plan is walked once more at each use.
-Availability: a column that a view takes by its place, under a list of names or by `ORDER BY 2`, cannot be renamed until the view is dropped or replaced, since that cannot be told from another column in its place.
+Availability: a column that a view takes by its place, under a list of names, by `ORDER BY 2` or in a union whose sides differ in two names or more, cannot be renamed until the view is dropped or replaced, since that cannot be told from another column in its place.
 
 **What is left.** A view that an earlier release stored has no digest until it is replaced or restored, and is guarded only at `ALTER TABLE`. No test can make such a view.
+And a `*` stands for whatever columns there are, so one that `EXCLUDE` names is shown once it has another name and a new column has the old, and `IN (SELECT * FROM t)` goes by whichever `t` has. Telling those from a
+column that was added takes an id for each column, which tables do not have; that was not tried. `test_a_column_that_a_view_excludes_*` is expected to fail.
 
 **Who tried to break it.** A second engineer, who did not write it, tried 20 changes under views with subqueries and joins, also by `--merge-schema` and as a loader.
 Most were refused, or left the view the same or failing. Three showed hidden values: two that were made while an earlier renaming, of a column or of the table, had
 left the view failing, and one under a view that names the columns of a `*` by position.
 A third tried the digest with some 50 views through a restart, a restore, another coordinator, loads and changes of columns, and none stopped sharing without cause. Four came to show more: under a list of names where the columns' names had
 spaces, in a `UNION` whose sides had different names, by `IN (SELECT *)` of a table that was made again, and by `* EXCLUDE (pay)` once `pay` was renamed and added anew. After a return to the code before, a loader's views of views lent nothing until the next upgrade.
+The first two of those four are mended, as `test_a_view_tells_columns_of_any_name_*` shows. Nobody has tried to break that.

@@ -21,7 +21,7 @@ are now refused if metadata and a manifest lie in that folder's parent, or in on
 `test_the_files_of_an_iceberg_table_are_refused_wherever_*` tests it.
 
 **Outside both.** With `write.data.path` set too, no folder's name told anything, and the files loaded. Now, for files whose names have a number and then a UUID, as most of Iceberg's writers give them, metadata is sought in each
-folder above them, and in up to 16 on each of three levels under that. They are refused if it says that they lie in its table's folder or its `write.data.path`, so a plain copy beside a table still loads. That costs such files up to 49
+folder above them, and in up to 16 on each of three levels under that. They are refused if it says that they lie in its table's folder or its `write.data.path`, so a plain copy beside a table still loads. That costs such files up to 97
 listings for each folder above them, and a read of each table's metadata that is found. `test_the_files_of_an_iceberg_table_are_refused_if_*` tests it.
 
 **What is left.** Metadata that lies further off is not found, since searching every folder under every folder above a file would go through the whole disk or bucket for each load. The files'
@@ -36,3 +36,4 @@ Another, who did not write the search beside `data`, named such a table's folder
 beside other tables loaded. But with `write.data.path` set too, the files loaded with their deleted rows. And the refusal's advice, to load the table's folder, is refused in turn.
 Both are mended. Another then loaded plain files with such names beside a circle of links, a pipe and false metadata, and none was refused but one under a table's `write.data.path`.
 The search listed each folder to its end, so one file beside a folder of 300,000 objects took 315 requests in place of 12.
+Now a neighbour that begins with a page of its own files is listed no further (`test_a_file_that_is_named_like_icebergs_*`). The folders above the file, and neighbours with very many folders, are still listed whole.

@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.parse
 import uuid
 import zoneinfo
 from concurrent.futures import ThreadPoolExecutor
@@ -1800,6 +1801,41 @@ def test_a_page_that_is_no_listing_does_not_end_one(up, store, page):
         refusal = cluster.run("load", "t", "s3://lake/raw", env=through, check=False).stderr
         link.shutdown()
     assert "is no listing" in refusal
+
+
+def test_a_file_that_is_named_like_icebergs_has_no_large_neighbour_listed_to_its_end(up, tmp_path):
+    key, pages = "out/00000-0-0f3c1a52-7b1e-4c55-9a60-3d2f8e6b7c11.parquet", []
+    file = write(tmp_path / "a.parquet", pa.table({"n": [7]})).read_bytes()
+
+    class Store(http.server.BaseHTTPRequestHandler):
+        """Its `logs` has 20 pages."""
+
+        def do_GET(self):
+            asked, body = dict(urllib.parse.parse_qsl(self.path.partition("?")[2])), file
+            if "list-type" in asked:
+                inside = "<CommonPrefixes><Prefix>logs/</Prefix></CommonPrefixes>" * (not asked.get("prefix"))
+                if asked.get("prefix") == "logs/":
+                    pages.append(page := int(asked.get("continuation-token", 0)))
+                    entry = "<Contents><Key>logs/{}</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+                    inside = "".join(entry.format(page * 1000 + n) for n in range(1000))
+                    inside += f"<NextContinuationToken>{page + 1}</NextContinuationToken>" * (page < 19)
+                body = f"<ListBucketResult>{inside}</ListBucketResult>".encode()
+            first, _, last = self.headers.get("Range", "").removeprefix("bytes=").partition("-")
+            body = body[int(first) : int(last) + 1] if first else body
+            self.send_response(206 if first else 200)
+            self.send_header("Content-Length", len(body))
+            self.send_header("Content-Range", f"bytes {first}-{last}/{len(file)}") if first else None
+            self.end_headers()
+            self.wfile.write(body * (self.command == "GET"))
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Store) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        variables = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}", "AWS_SKIP_SIGNATURE": "true"}
+        up(SMALL).run("load", "t", f"s3://lake/{key}", env=variables)
+        server.shutdown()
+    assert pages == [0]
 
 
 def test_a_load_says_that_an_empty_object_makes_no_column(up, tmp_path):

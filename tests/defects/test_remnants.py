@@ -470,6 +470,25 @@ def test_a_view_whose_names_have_come_to_mean_other_columns_shares_nothing_until
     assert ask(cluster, sql, reader) == [[7654321]]
 
 
+@pytest.mark.parametrize("select", ["x FROM shared AS s (x, y)", "x FROM (SELECT 'sales' AS x, '' AS y UNION ALL SELECT * FROM shared)"])
+def test_a_view_tells_columns_of_any_name_that_have_changed_places(up, select):
+    cluster, columns = with_payroll(up), ["'sales' AS \"open dept\"", "'board' AS \"dept (closed)\""]
+    cluster.sql(f"CREATE TABLE shared AS SELECT {', '.join(columns)}")
+    cluster.sql(f"CREATE VIEW v AS SELECT pay FROM payroll WHERE dept IN (SELECT {select})")
+    assert ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]) == [[1096]]
+    cluster.sql("DROP TABLE shared"), cluster.sql(f"CREATE TABLE shared AS SELECT {', '.join(reversed(columns))}")
+    assert "until an admin replaces it" in str(ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]))
+
+
+@pytest.mark.xfail(raises=StillOpen)
+def test_a_column_that_a_view_excludes_is_not_shown_under_another_name(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW v AS SELECT * EXCLUDE (pay) FROM payroll")
+    ask(cluster, "ALTER TABLE payroll RENAME COLUMN pay TO old_pay"), ask(cluster, "ALTER TABLE payroll ADD COLUMN pay DOUBLE")
+    reply = ask(cluster, "SELECT MAX(old_pay) FROM v", cluster.tokens["reader"])
+    expect(reply != [[7654321]], reply)
+
+
 def test_neither_a_restart_nor_a_restore_forgets_what_a_view_meant(up):
     cluster, restored = with_payroll(up), up("--workers 1")
     cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")

@@ -17,6 +17,8 @@ use crate::{File, bad_file};
 
 /// Links can make a circle of folders.
 const MOST_DEPTH: usize = 32;
+/// How many keys a store lists at a time.
+const PAGE: usize = 1000;
 
 pub enum Found {
     File(File),
@@ -192,6 +194,21 @@ pub fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
         }
     }
     Ok((files, names))
+}
+
+/// As [`children`], but a folder of a store that begins with a whole page of its own files is not listed further.
+pub fn first_children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
+    if is_remote(folder) {
+        let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
+        let first = store.list(Some(&key)).take(PAGE).map_ok(|object| remote(bucket, object));
+        let first: Vec<_> = wait(first.try_collect()).map_err(failure)?;
+        if first.len() == PAGE
+            && first.iter().all(|file| file.place == folder || super::parent(&file.place) == Some(folder))
+        {
+            return Ok((first, Vec::new()));
+        }
+    }
+    children(folder)
 }
 
 /// It may leave out the paths that are not wanted, and all below them.

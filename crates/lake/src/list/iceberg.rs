@@ -82,7 +82,7 @@ impl Neighbours {
         let mut level = vec![folder.to_owned()];
         for depth in 0..=3 {
             let below: Vec<_> =
-                level.iter().map(|folder| self.look_into(folder)).flatten_ok().try_collect()?;
+                level.iter().map(|folder| self.look_into(folder, depth == 0)).flatten_ok().try_collect()?;
             let is_unlikely = |folder: &String| !folder.rsplit('/').take(2).any(|name| name.contains("meta"));
             let below = below.into_iter().filter(|folder| depth < 2 || !is_unlikely(folder));
             level = below.sorted().sorted_by_key(is_unlikely).take(MOST_NEIGHBOURS).collect();
@@ -101,11 +101,12 @@ impl Neighbours {
             .map(|(_, metadata)| metadata.as_str())
     }
 
-    fn look_into(&mut self, folder: &str) -> Result<Vec<String>> {
+    fn look_into(&mut self, folder: &str, is_above_a_file: bool) -> Result<Vec<String>> {
         if let Some(known) = self.listed.get(folder) {
             return Ok(known.clone());
         }
-        let (files, names) = if_readable(folder::children(folder))?.unwrap_or_default();
+        let look = if is_above_a_file { folder::children } else { folder::first_children };
+        let (files, names) = if_readable(look(folder))?.unwrap_or_default();
         let metadata = files.iter().filter(|file| file.bytes > 0 && metadata_stem(&file.place).is_some());
         if let Some(last) = metadata.map(|file| &file.place).max()
             && let Some(metadata) = if_readable(read_metadata(last))?

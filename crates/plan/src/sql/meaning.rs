@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -15,10 +14,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Of a view's plan, before the views in it are written out.
 pub fn digest(plan: &LogicalPlan) -> Planned<u64> {
+    let mut stored = HashSet::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            stored.extend(scan.projected_schema.fields().iter().map(|field| field.name().clone()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    // The name that the planner gives an expression may depend on types.
+    let is_lasting = |name: &str| !name.contains(['(', ' ']) || stored.contains(name);
     // Only a column that is written in the text has a span. The planner may repeat it.
     let (mut written, mut facts) = (BTreeSet::new(), Vec::new());
     plan.apply_with_subqueries(|node| {
-        facts.extend(implied(node));
+        facts.extend(implied(node, &is_lasting));
         node.apply_expressions(|whole| {
             whole.apply(|part| {
                 match part {
@@ -39,7 +47,11 @@ pub fn digest(plan: &LogicalPlan) -> Planned<u64> {
 }
 
 /// The columns that a node takes by their places, or by their names being alike.
-fn implied(node: &LogicalPlan) -> Vec<String> {
+fn implied(node: &LogicalPlan, is_lasting: &dyn Fn(&str) -> bool) -> Vec<String> {
+    let unwritten = |expr: &Expr| {
+        let column = expr.try_as_col().filter(|it| it.spans().first().is_none() && is_lasting(&it.name));
+        column.map(|it| it.name.clone())
+    };
     match node {
         LogicalPlan::Join(join) => {
             let keys = join.on.iter().flat_map(|(left, right)| [left, right]).flat_map(Expr::column_refs);
@@ -51,32 +63,23 @@ fn implied(node: &LogicalPlan) -> Vec<String> {
                 Expr::Alias(alias) => Some((unwritten(&alias.expr)?, &alias.name)),
                 _ => None,
             });
-            renamed
-                .filter(|(old, new)| old.name != **new)
-                .map(|(old, new)| format!("{} as {new}", old.name))
-                .collect()
+            renamed.filter(|(old, new)| old != *new).map(|(old, new)| format!("{old} as {new}")).collect()
         }
         // As in ORDER BY 2.
         LogicalPlan::Sort(sort) => {
             let keys = sort.expr.iter().enumerate().filter_map(|(at, key)| Some((at, unwritten(&key.expr)?)));
-            keys.map(|(at, column)| format!("sorted by {} at {at}", column.name)).collect()
+            keys.map(|(at, name)| format!("sorted by {name} at {at}")).collect()
         }
-        // The sides may differ in a name, as while it is being renamed in one after the other, but not in its place.
+        // The sides may differ at one place, as while a column is renamed in one after the other. A move makes two differ.
         LogicalPlan::Union(union) => {
             let names = union.inputs.iter().flat_map(|side| side.schema().fields().iter().enumerate());
             let places: HashSet<_> = names.map(|(at, field)| (field.name(), at)).collect();
-            let moved = places.into_iter().map(|(name, _)| name).filter(|name| is_plain(name)).duplicates();
-            moved.map(|name| format!("moved {name}")).collect()
+            let unlike: HashSet<_> = places.iter().map(|(_, at)| *at).duplicates().collect();
+            let telling = places
+                .into_iter()
+                .filter(|(name, at)| unlike.len() > 1 && unlike.contains(at) && is_lasting(name));
+            telling.map(|(name, at)| format!("united {name} at {at}")).collect()
         }
         _ => Vec::new(),
     }
-}
-
-fn unwritten(expr: &Expr) -> Option<&Column> {
-    expr.try_as_col().filter(|column| column.spans().first().is_none() && is_plain(&column.name))
-}
-
-/// The name that the planner gives an expression may depend on types.
-fn is_plain(name: &str) -> bool {
-    !name.contains(['(', ' '])
 }
