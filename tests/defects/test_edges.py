@@ -173,7 +173,7 @@ def test_strangers_cancels_take_no_place_from_one_that_waits_for_a_paused_coordi
     cluster.urls = cluster.urls[1:]
     wire = Wire(cluster)
     wire.send(b"Q", ENDLESS.encode() + b"\0")
-    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status").read().decode())
+    eventually(lambda: "RECURSIVE" in cluster.http("GET", "/v1/status", url=cluster.urls[1]).read().decode())
 
     def cancel_nothing(number):
         with socket.create_connection(wire.there, timeout=60) as other, contextlib.suppress(ConnectionError):
