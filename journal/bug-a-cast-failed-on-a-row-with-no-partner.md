@@ -16,5 +16,7 @@ Never to move a cast would have brought the hot key's pairs back for texts that 
 **Who tried to break it.** A second engineer, who did not write it, tried seven such keys on both paths. Casts to numbers and dates, and a square root, were answered. A division by zero
 or an overflow on a row with no partner still failed, and so did the cast before `NOT IN`, with estimates. Those failed before the fix too.
 
-After that: those two errors lead to the second plan too, and so does a `NOT IN` of something computed above a hot join, which only a query with estimates asks early. So such a query that fails for good is run twice.
-`test_arithmetic_in_a_subquerys_key_*` in `tests/defects/test_waits.py` shows it. Nobody has tried to break that yet.
+After that: a `NOT IN` of something computed above a hot join, which only a query with estimates asks early, leads to the second plan too. `test_the_subject_of_a_not_in_*` in `tests/defects/test_waits.py` shows it.
+
+**What is left.** An overflow or a division by zero led to the second plan too for a while. A tester who did not write it found that a query which truly divides by zero, anywhere, then listed its hot key's pairs and had no end in 10 s.
+That is worse, and was undone (`test_a_division_by_zero_is_reported_*`). So those two still fail on a row with no partner. Before `IN`, DuckDB fails too. Before `NOT IN` it answers, and that case of the test is expected to fail.

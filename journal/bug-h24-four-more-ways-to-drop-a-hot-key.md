@@ -44,7 +44,9 @@ After that: a key that keeps a column's values apart repeats as that column does
 
 A tester who did not write it found two left joins that had taken under a second, and now had no end in 8 s: to the `MAX` of a key that repeats only inside its groups, and on `rtrim(code, '0123456789')`.
 
-After that: the repeats of a group's own key are taken off, and a trim counts only with no list of letters. `test_a_key_is_not_taken_for_hot_*` shows it. Nobody has tried to break that yet.
+After that: the repeats of a group's own key are taken off, and a trim counts only with no list of letters. `test_a_key_is_not_taken_for_hot_*` shows it.
 
-**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM` is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
+The same tester found both mended, and a third: the `MAX` of rows whose own `WHERE` drops the hot key. After that: an aggregate over a condition or a join is not followed, as before. Nobody has tried to break that yet.
+
+**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM`, or out of any aggregate over a condition or a join, is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
 Two cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.

@@ -203,7 +203,7 @@ impl Run {
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,
             ),
             // Only a subquery beside a join can have been asked too soon, and that takes three tables.
-            Err(error) if error.is_of_a_value() && self.publisher.latest().inputs.len() >= 3 => {
+            Err(error) if error.code == "bad_value" && self.publisher.latest().inputs.len() >= 3 => {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
                 let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot);
                 match self.coordinator.queries.planner.plan(self.urgent, plan).await {

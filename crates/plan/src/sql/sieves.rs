@@ -198,7 +198,12 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
 fn picked(grouping: &Aggregate, at: usize) -> Option<&Expr> {
     let keys = &grouping.group_expr;
     let Some(call) = at.checked_sub(keys.len()) else { return keys.get(at).filter(|_| keys.len() > 1) };
-    let call = grouping.aggr_expr.get(call).filter(|_| !keys.is_empty())?;
+    // Statistics do not tell whether a condition below it has dropped the hot key.
+    let drops_rows = |step: &LogicalPlan| matches!(step, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+    let call = grouping
+        .aggr_expr
+        .get(call)
+        .filter(|_| !keys.is_empty() && !super::once::has(&grouping.input, drops_rows))?;
     match if let Expr::Alias(it) = call { &*it.expr } else { call } {
         Expr::AggregateFunction(it) if PICKERS.contains(&it.func.name()) => it.params.args.first(),
         _ => None,
