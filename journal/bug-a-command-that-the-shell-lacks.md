@@ -12,4 +12,4 @@
 
 **Cost.** A script for psql must lose lines such as `\timing`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it piped in five scripts. The shell's own commands worked as before. One with `\timing` or `\q;`, which used to print the help and go on, now stops with an error.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared 44 updates with DuckDB, with eight units of `date_trunc`, parts and `last_day`, over the years 1 and 9999 too. All agreed.

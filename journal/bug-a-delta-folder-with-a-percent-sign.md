@@ -12,4 +12,4 @@
 
 **Cost.** None for other folders. In such a one, a deletion vector that is named by an absolute path is not found, which fails the load.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded a table with partitions, a checkpoint and a deletion from 15 local folders, such as `a%2Fb`, `a%2520b` and `100%`. Each gave the same rows.

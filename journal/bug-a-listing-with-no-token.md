@@ -12,4 +12,4 @@
 
 **Cost.** From such a store, no folder of more than one page can be loaded.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent pages whose token was missing or empty, and each failed the load. Sound pages loaded whole, also with an empty token on the last, and with `<IsTruncated>true<` in their keys.

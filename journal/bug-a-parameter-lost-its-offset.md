@@ -12,4 +12,4 @@
 
 **Cost.** Whoever sent nanoseconds must round them.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it sent 24 spellings, and one parameter in nine statements, corrections among them. None gave a wrong time. An offset with seconds, which used to be dropped, now fails, and seven digits as .NET writes them are refused unless the last is 0.

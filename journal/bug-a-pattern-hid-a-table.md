@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran 11 queries, and the nine that DuckDB answers agreed. Two patterns of one name in a union can no longer be called by it, as they cannot in DuckDB.

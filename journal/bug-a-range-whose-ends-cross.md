@@ -16,4 +16,5 @@
 had been answered as DuckDB answers them, and are now refused.
 
 After that: such a frame is empty, but for the rows with no key, which have each other. `test_a_range_that_always_starts_after_*` shows it. The last line of the first test had asked for the refusal, and asks
-for DuckDB's answer instead. Nobody has tried to break that yet. Ends that cross part by part, such as `5 FOLLOWING AND 2 FOLLOWING`, DataFusion has always refused.
+for DuckDB's answer instead.
+A tester who did not write it compared 36 such windows with DuckDB. Three of `BOOL_OR` failed as unsupported, and the rest agreed. Ends that cross part by part, such as `5 FOLLOWING AND 2 FOLLOWING`, DataFusion has always refused.

@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over a statement's tokens.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 20 queries with DuckDB and the build before: lists of keys, tuples, comments, `GROUPING` and tables called `cube`. None was wrong or newly refused.

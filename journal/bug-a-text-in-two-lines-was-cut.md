@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried eight statements with line breaks beside texts, in lists, a `CASE` and comments. Only a text that went on was refused.

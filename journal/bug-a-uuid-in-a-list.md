@@ -12,4 +12,4 @@
 
 **Cost.** Lists that an earlier release loaded keep their bare digits until they are loaded again, and a repeat of such a load under its id is refused for having other rows.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded UUIDs in lists, structs, a map's values and Iceberg tables, with NULLs, and each had its dashes. A Parquet file whose 16 bytes are categorical is refused as damaged, as it was before.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 15 windows with DuckDB on both paths, with NULLs, partitions, groups, `QUALIFY` and spans of 8,000 years. None was wrong or newly refused.

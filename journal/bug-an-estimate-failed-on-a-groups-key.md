@@ -12,4 +12,4 @@
 
 **Cost.** There are no estimates while such a group passes. If it passes in the end, the error comes only then.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it ran 36 queries whose key fails by a cast, a division or an overflow, with `LIMIT`, `until` and `largest`. Each gave all its rows, or failed if that group passed in the end.

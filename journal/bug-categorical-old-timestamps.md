@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it loaded five such files, with a zone, other units and NULLs, and in a list and a struct. All had the right times.

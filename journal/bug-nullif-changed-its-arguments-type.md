@@ -15,6 +15,7 @@
 **Who tried to break it.** A second engineer, who did not write it, compared some 35 queries with DuckDB and the build before: in keys, rollups, joins, windows, correlated subqueries and a recursion. None was wrong. Nine nested calls, and a random
 first argument, were right before and are now refused, as the cost says.
 
-After that: such a value is compared in a type that holds both, and cast back (`holding_both`). `test_nullif_of_a_finer_type_*` shows it. Nobody has tried to break that yet.
+After that: such a value is compared in a type that holds both, and cast back (`holding_both`). `test_nullif_of_a_finer_type_*` shows it.
+A tester who did not write it compared 83 pairs of a random value and another argument with DuckDB. None was wrong or newly refused.
 
 **What is left.** It is still refused where the way back might change it: a `BIGINT` or a decimal beside a float, an integer beside a `FLOAT`, or over 38 digits in all. One case of `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.

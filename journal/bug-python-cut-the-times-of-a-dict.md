@@ -12,4 +12,4 @@
 
 **Cost.** Its lists of times are gone through once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it tried 33 kinds of column, from lists, iterators, NumPy, pandas, Polars and Arrow. None that was right before is refused. `NaT` in a list of dates, which Arrow takes for the year 1, now is.
