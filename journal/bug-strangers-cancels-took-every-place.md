@@ -12,4 +12,5 @@
 
 **Cost.** To whoever has the catalog's secret, as a worker does, a key has 43 random bits in place of 63.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it found an older gap, by which the test had failed now and then. A coordinator passes a cancel on only to those that it has read of, which can take half a second after one first joins.
+That stays, and no fix was tried: `test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_*` is expected to fail. A read of the catalog first, for a key that was issued, should mend it.

@@ -191,6 +191,21 @@ def test_strangers_cancels_take_no_place_from_one_that_waits_for_a_paused_coordi
         assert b"C57014" in wire.receive(b"E")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False)
+def test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_just_joined(up):
+    """It is a race with the other's next look at the catalog, so there are several tries."""
+    for _ in range(8):
+        cluster = up("--workers 1 --coordinators 2")
+        wire = Wire(cluster)
+        with wire.socket, wire.replies:
+            wire.send(b"Q", ENDLESS.encode() + b"\0")
+            time.sleep(0.05)
+            wire.cancel()
+            time.sleep(0.5)
+            eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 5)
+        cluster.down()
+
+
 def test_rare_spellings_mean_what_they_do_in_duckdb(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT i AS id, NULLIF(i, 2) AS n FROM range(1, 5) r(i)")
