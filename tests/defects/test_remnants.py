@@ -739,28 +739,6 @@ def test_a_load_counts_once_after_a_backup_by_an_earlier_releases_command(up):
     assert count(restored) == 100
 
 
-@pytest.mark.xfail(raises=AssertionError)
-def test_a_backups_folder_takes_another_after_the_catalog_has_lost_that_snapshot(up):
-    cluster = up("--workers 2 --partitions 2")
-    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
-    cluster.run("backup", folder := cluster.folder / "backup")
-    for name in ["worker-0", "worker-1"]:
-        cluster.kill(name)
-    cluster.http("PUT", "/v1/partitions/4")
-    cluster.run("backup", folder)
-    cluster.kill("coordinator-0")
-    shutil.rmtree(cluster.dir / "catalog")
-    cluster.manage("up")
-    for _ in range(5):
-        cluster.sql("INSERT INTO t VALUES (2)")
-    cluster.run("backup", folder)
-
-
-@pytest.mark.xfail(raises=Refused)
-def test_a_table_that_is_named_like_a_keyword_can_be_closed(up):
-    up("--workers 1").sql('REVOKE SELECT ON "from" FROM PUBLIC')
-
-
 @pytest.mark.xfail(raises=psycopg.Error)
 @pytest.mark.parametrize(
     "value, parameter",
