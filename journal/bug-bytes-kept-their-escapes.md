@@ -15,4 +15,4 @@
 **Who tried to break it.** A tester who did not write it found that `decode(.., 'base64')::TEXT`, the only way to decode a text, now had escapes too. And bytes that `||` joins to a text had none, unlike DuckDB's.
 
 After that: those have theirs, and `decode(..)` itself gives the text as it is, though not as a subquery's column. DuckDB has no such function.
-A tester who did not write it compared five such queries with DuckDB, and all agreed. A `decode(..)` that a subquery hands on is written with escapes.
+A tester who did not write it compared five such queries with DuckDB, and all agreed.

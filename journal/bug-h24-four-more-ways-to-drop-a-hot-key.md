@@ -47,7 +47,7 @@ A tester who did not write it found two left joins that had taken under a second
 After that: the repeats of a group's own key are taken off, and a trim counts only with no list of letters. `test_a_key_is_not_taken_for_hot_*` shows it.
 
 The same tester found both mended, and a third: the `MAX` of rows whose own `WHERE` drops the hot key. After that: an aggregate over a condition or a join is not followed, as before.
-A tester who did not write it tried 18 left joins, and 17 took under a second. One to the `MAX` of a hot key that the subquery's own `WHERE` drops had taken 0.1 s before these fixes, and had no end in 8 s.
+That tester then ran the same 18 left joins again, and each gave DuckDB's answer in under a second.
 
 **What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM`, or out of any aggregate over a condition or a join, is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
 Two cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.
