@@ -14,4 +14,4 @@
 
 **Cost.** A backup can wait that moment.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it lost the catalog just after a change and a backup, once, and the folder took the next backup. With the workers dead it was still refused. A paused worker made a backup's listing take 0.5 s.

@@ -13,4 +13,4 @@
 **Cost.** `IN $1` with one value, which was right, is refused too. An array with a cast, as in `ANY($1::INT[])`, is still not read.
 An empty list is a subquery, as it is over HTTP, and so is refused in a select list, an `UPDATE` and a `DELETE`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it compared some 40 lists from psycopg, in text and binary, with DuckDB, and sent JDBC's arrays and malformed ones. Only [UUIDs](bug-a-span-as-a-parameter.md) gave wrong answers. A list of 3,000 dates is refused as too long, though 33,000 integers are not.

@@ -17,4 +17,4 @@
 The same tester found that `BEGIN READ ONLY` was accepted, and then wrote. It now refuses each change: `test_a_read_only_transaction_changes_nothing`.
 
 A second engineer, who did not write it, sent some 45 statements and sequences in such a transaction, with comments, savepoints, chains and after errors. None wrote, and reads went on. But `SET TRANSACTION READ WRITE`
-did not lift it, so a `CREATE` after that, which ran before, was refused. Now it does, and `SET TRANSACTION READ ONLY` has its effect too: `test_set_transaction_says_*`. Nobody has tried to break that yet.
+did not lift it, so a `CREATE` after that, which ran before, was refused. Now it does, and `SET TRANSACTION READ ONLY` has its effect too: `test_set_transaction_says_*`. A tester who did not write it set that mode inside and outside transactions and before an error, and it never outlasted its transaction.

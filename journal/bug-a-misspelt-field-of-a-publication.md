@@ -12,4 +12,4 @@
 
 **Cost.** A later release's client cannot add a field to that request unnoticed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it replaced a table and made a load in parts with this release's command and with the one before. None was refused.

@@ -12,4 +12,4 @@
 
 **Cost.** A resumed `INSERT` gets the status 400, in place of a line that says `failed`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it resumed a `DROP` and an `INSERT` again. Both were refused, and the newer table stayed.

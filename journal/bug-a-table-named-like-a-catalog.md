@@ -17,4 +17,4 @@
 The same tester found that `CREATE TABLE version (..)` was taken for a call of `version()`, and refused. A name after `TABLE` or `INTO` no longer is: `test_a_table_may_be_named_like_a_function`.
 
 A second engineer, who did not write it, found that quotes, `IF NOT EXISTS` and a view hold. `public.version (..)`, `WITH version(a)` and `AS version(a)` were still refused.
-Those are no longer taken for calls either, and the same test has them. Nobody has tried to break that yet.
+Those are no longer taken for calls either, and the same test has them. A tester who did not write it tried the first two, and `version() AS version`, and all were answered.

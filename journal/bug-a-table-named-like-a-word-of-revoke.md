@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it closed and opened tables called `table`, `view`, `from`, `to`, `all` and `tables`, alone, in lists, after `TABLE` and with their schema. Each took effect.

@@ -14,3 +14,4 @@ Two threads are left as they were, since a moment's delay is not enough to meet 
 **Cost.** A load of text that fails waits for the few batches that are being parsed.
 
 **Who tried to break it.** A tester who did not write it found that the first test, which watched every thread of a client too, failed if one had retired for being idle. It now watches only a sandbox's.
+The crash did not come again with a debugger holding each detaching. 480 exact queries, 180 of them abandoned, and 12 failed loads left no growing count of threads, and the nodes stopped in about 2 s with queries running.

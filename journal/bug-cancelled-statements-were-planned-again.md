@@ -12,4 +12,4 @@
 
 **Cost.** A statement that takes over half a second to plan wishes for a projection only when it runs to its end, or to its `until`. One of over 256 KiB never does.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it cancelled those three queries again, and three with a sum of 150 terms. The coordinator used under 0.05 core-seconds later than 2 s after.

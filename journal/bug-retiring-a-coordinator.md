@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it retired stopped coordinators, one of them while another was paused, and a name that was nobody's. Each was reported truly.

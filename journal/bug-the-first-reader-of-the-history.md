@@ -12,4 +12,4 @@
 
 **Cost.** Such a query's first line can be that late.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it paused every worker of a new cluster. The first reader was told `unknown_table` after 5.3 s, and the next, once they had woken, was answered.

@@ -13,4 +13,4 @@ A catalog that is only slow, and a coordinator that is starting, are still waite
 
 **Cost.** Over HTTP, some queries are refused that would have begun within 3 s. More snapshots are shown on the strength of a note, before the witnesses have them.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it paused a coordinator for 1.2 and 3 s under queries and inserts, with a worker dead or paused, with and without a dead second coordinator, and paused etcd's members. No more queries were refused than before, and no insert was lost or doubled.

@@ -14,4 +14,4 @@ The runbook says to stop all nodes. Nothing is lost by the attempt at a rolling 
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A tester who did not write it mixed this release with `255d56e` under inserts. `cluster restart`, the coordinator's log and its refusal each named the protocol, and no row was lost.
