@@ -778,5 +778,5 @@ def test_a_shuffled_join_in_small_steps_costs_little_more_than_at_once(up):
 def test_a_time_as_jdbc_sets_it_finds_the_time_that_was_loaded(up):
     cluster = up("--workers 1")
     cluster.load("t", "SELECT TIME '12:30:00' AS at")
-    with postgres(cluster, cluster.token) as db:
+    with postgres(cluster) as db:
         assert db.execute('SELECT COUNT(*) FROM t WHERE "at" = %s', ["12:30:00+00"]).fetchall() == [(1,)]
