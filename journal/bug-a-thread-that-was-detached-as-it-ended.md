@@ -15,3 +15,5 @@ Two threads are left as they were, since a moment's delay is not enough to meet 
 
 **Who tried to break it.** A tester who did not write it found that the first test, which watched every thread of a client too, failed if one had retired for being idle. It now watches only a sandbox's.
 The crash did not come again with a debugger holding each detaching. 480 exact queries, 180 of them abandoned, and 12 failed loads left no growing count of threads, and the nodes stopped in about 2 s with queries running.
+
+An engineer who wrote no fix had a debugger hold each detaching for 30 ms at that very instruction. Before the fix that killed a coordinator within two queries, and a worker too. At `b8e31ed` each outlived 100 queries.
