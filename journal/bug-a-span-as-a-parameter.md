@@ -17,3 +17,4 @@ The offset of a frame and the number of an `INTERVAL` may not, and [an empty lis
 
 **Who tried to break it.** A tester who did not write it found that the first fix, which gave a UUID its hyphens and small letters, matched nothing in a column of capitals or bare digits, so that a `DELETE` with `<> ALL` took every row. That part was undone.
 JDBC's `LocalTime.MAX`, which is sent as 24:00:00, had come to be refused too: `test_the_end_of_a_day_*`.
+Another passed nine formats and five zones. Each was answered rightly or refused, as a NULL is. UUIDs were refused, and `LocalTime.MAX` was taken.

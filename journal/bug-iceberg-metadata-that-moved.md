@@ -19,4 +19,5 @@ if nothing had moved and later writes had failed before their commits. Only the 
 **Who tried to break it.** A second engineer, who did not write it, moved the metadata two folders down, which was refused, and back, which loaded rightly. So did a folder with a copy of its
 metadata, broken files and a circle of links. But a move into `data` still gave the old rows. And a sound table in a bucket, which loaded before, was refused for a key `logs//x.txt` in its
 folder.
-Both are mended, the second [with all odd keys](bug-an-odd-key-failed-a-listing.md). Nobody has yet tried to break that.
+Both are mended, the second [with all odd keys](bug-an-odd-key-failed-a-listing.md).
+A tester who did not write it then moved the metadata to five more places on a disk, such as `data/a/b/c`, `data/k=1` and `.meta`, and each was refused. Odd keys were not tried again.
