@@ -32,3 +32,4 @@ A third tried the digest with some 50 views through a restart, a restore, anothe
 spaces, in a `UNION` whose sides had different names, by `IN (SELECT *)` of a table that was made again, and by `* EXCLUDE (pay)` once `pay` was renamed and added anew. After a return to the code before, a loader's views of views lent nothing until the next upgrade.
 The first two of those four are mended, as `test_a_view_tells_columns_of_any_name_*` shows.
 A fourth found both mended, and that 21 views shared as before through a restart and a restore. But one with `EXCEPT SELECT *` came to show a hidden row when that table was made again with its columns in another order.
+The digest now has which key is joined to which: `test_a_view_tells_columns_that_have_changed_places_*`.

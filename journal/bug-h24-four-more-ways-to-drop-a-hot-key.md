@@ -49,6 +49,7 @@ After that: the repeats of a group's own key are taken off, and a trim counts on
 The same tester found both mended, and a third: the `MAX` of rows whose own `WHERE` drops the hot key. After that: an aggregate over a condition or a join is not followed, as before.
 That tester then ran the same 18 left joins again, and each gave DuckDB's answer in under a second.
 Another found four that had taken under a second and had no end in 8 s: the `MAX` or `MIN` of a hot key that a `HAVING`, a `FILTER` or a `LIMIT` drops, or that a computed key of the groups folds.
+Each guess about an aggregate had another side, so that part **is undone**: no aggregate is followed. The `having` case of `test_a_hot_key_is_dropped_by_whichever_*` shows it.
 
-**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of a `SUM`, or out of any aggregate over a condition or a join, is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
-Two cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.
+**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of an aggregate is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
+Three cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.

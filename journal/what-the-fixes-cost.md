@@ -65,3 +65,11 @@ The checksums on spills and large answers were not timed.
 - A RANGE of months over timestamps is worked out about four times, and `ILIKE` lowers both of its sides. Neither was timed.
 - A PostgreSQL cancel is not passed between this release and an earlier one, and some rare forms of `SET` that were ignored are refused.
 - Amounts such as `007.50` need `--type`. A load makes more listings of its store, and one that fails now fails the load.
+
+**Since `5e9fd2e`.** No format's number changed. A view's text has a digest in a comment, and an earlier release's `sync` takes a lake's files that this one loaded for changed. None of this was timed.
+
+- A query is refused after 1.3 s, where it waited for 3, if its coordinator has yet to confirm the catalog and a worker is silent.
+- A cancelled statement that takes over 0.5 s to plan counts for no projection. No change can be resumed.
+- A view stops lending if its names come to mean other columns, and a column that it takes by its place cannot be renamed.
+- Newly refused: `IN` with a list for its parameter, a UUID as a parameter, a backslash in a text that is cast to bytes, a text that goes on in the next line, and a change by an unquoted name that a query reads otherwise.
+- A load of files that are named like Iceberg's makes more listings.

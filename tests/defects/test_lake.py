@@ -1838,6 +1838,17 @@ def test_a_file_that_is_named_like_icebergs_has_no_large_neighbour_listed_to_its
     assert pages == [0]
 
 
+def test_a_tables_metadata_is_found_behind_a_page_of_manifests(up, store):
+    cluster, (s3, variables) = up(SMALL), store
+    file = write(cluster.folder / "a.parquet", pa.table({"n": [7]})).read_bytes()
+    s3.put_object(Bucket="lake", Key="old/files/00000-0-0f3c1a52-7b1e-4c55-9a60-3d2f8e6b7c11.parquet", Body=file)
+    metadata = {"location": "s3://lake/old/t", "properties": {"write.data.path": "s3://lake/old/files"}}
+    s3.put_object(Bucket="lake", Key="old/t/metadata/v1.metadata.json", Body=json.dumps(metadata))
+    for n in range(1000):
+        s3.put_object(Bucket="lake", Key=f"old/t/metadata/{n}-m0.avro", Body=b"x")
+    assert "old/t" in cluster.run("load", "t", "s3://lake/old/files", env=variables, check=False).stderr
+
+
 def test_a_load_says_that_an_empty_object_makes_no_column(up, tmp_path):
     cluster, file = up(SMALL), write(tmp_path / "a.json", '{"n": 1, "some": {}, "none": {}}\n{"n": 2, "some": {"a": 1}, "none": {}}\n')
     assert "makes no column, such as none" in cluster.run("load", "t", file).stdout

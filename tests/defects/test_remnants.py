@@ -480,6 +480,17 @@ def test_a_view_tells_columns_of_any_name_that_have_changed_places(up, select):
     assert "until an admin replaces it" in str(ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]))
 
 
+@pytest.mark.parametrize("operator", ["EXCEPT", "INTERSECT"])
+def test_a_view_tells_columns_that_have_changed_places_on_one_side_of_a_difference(up, operator):
+    cluster, columns = with_payroll(up), ["'board' AS dept", "'eu' AS region"]
+    cluster.sql(f"CREATE TABLE hidden AS SELECT {', '.join(columns)}")
+    shown = f"SELECT dept, 'eu' AS region FROM payroll {operator} SELECT * FROM hidden"
+    cluster.sql(f"CREATE VIEW v AS SELECT pay FROM payroll JOIN ({shown}) s USING (dept)")
+    assert isinstance(ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]), list)
+    cluster.sql("DROP TABLE hidden"), cluster.sql(f"CREATE TABLE hidden AS SELECT {', '.join(reversed(columns))}")
+    assert "until an admin replaces it" in str(ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]))
+
+
 @pytest.mark.xfail(raises=StillOpen)
 def test_a_column_that_a_view_excludes_is_not_shown_under_another_name(up):
     cluster = with_payroll(up)
@@ -673,7 +684,7 @@ def test_a_parameter_that_drivers_send_is_read(up, condition, value):
     "key, rows",
     [
         ("k", "SELECT id, coalesce(id, -5) AS k FROM c"),
-        ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id"),
+        pytest.param("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id", marks=pytest.mark.xfail(raises=StillOpen)),
         pytest.param("k", "SELECT id, greatest(id, -5) AS k FROM c", marks=pytest.mark.xfail(raises=StillOpen)),
         pytest.param("j", "SELECT id, SUM(k)::BIGINT AS k FROM c GROUP BY id", marks=pytest.mark.xfail(raises=StillOpen)),
     ],
@@ -705,8 +716,9 @@ def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, ke
             marks=pytest.mark.xfail(raises=StillOpen),
         ),
         pytest.param("SELECT NULLIF(floor(random())::BIGINT, 0.5e0) FROM t", marks=pytest.mark.xfail(raises=StillOpen)),
+        pytest.param("""SELECT '"'::BYTEA || 'c' = '"c'::BYTEA""", marks=pytest.mark.xfail(raises=StillOpen)),
     ],
-    ids=["durations", "random", "nested", "inverted", "sum_taken_apart", "random_beside_a_float"],
+    ids=["durations", "random", "nested", "inverted", "sum_taken_apart", "random_beside_a_float", "joined_bytes"],
 )
 def test_a_query_that_was_right_before_a_fix_refused_its_kind_is_answered(up, sql):
     cluster = up("--workers 1")

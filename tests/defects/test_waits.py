@@ -83,11 +83,11 @@ def test_a_left_join_is_not_moved_to_where_it_pairs_a_key_that_is_grouped_or_mad
     [
         ("k", "SELECT id, coalesce(id, -5) AS k FROM c"),
         ("k", "SELECT id, abs(id) * 2 AS k FROM c"),
-        ("j", "SELECT id, MAX(k) AS k FROM c GROUP BY id"),
+        ("k", "SELECT id, MAX(k) AS k FROM c GROUP BY id HAVING MAX(k) > 0 OR id = 0"),
         ("j", "SELECT id, coalesce(odd, 0) AS k FROM c"),
         ("k", "SELECT id, MAX(k) AS k FROM c WHERE k > 0 OR id = 0 GROUP BY id"),
     ],
-    ids=["coalesced", "scaled", "aggregated", "filled", "filtered"],
+    ids=["coalesced", "scaled", "having", "filled", "filtered"],
 )
 def test_a_hot_key_is_dropped_by_whichever_of_two_joins_does_not_pair_it(start, key, rows):  # noqa: F811
     """By k, the left join drops it. By j, the inner join does. In the right order, each takes under a second."""

@@ -196,14 +196,19 @@ pub fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
     Ok((files, names))
 }
 
-/// As [`children`], but a folder of a store that begins with a whole page of its own files is not listed further.
-pub fn first_children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
+/// As [`children`], but a folder of a store that begins with a whole page of its own files is not listed further,
+/// unless one of those is of interest.
+pub fn first_children(
+    folder: &str,
+    is_of_interest: impl Fn(&str) -> bool,
+) -> Result<(Vec<File>, Vec<String>)> {
     if is_remote(folder) {
         let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
         let first = store.list(Some(&key)).take(PAGE).map_ok(|object| remote(bucket, object));
         let first: Vec<_> = wait(first.try_collect()).map_err(failure)?;
         if first.len() == PAGE
             && first.iter().all(|file| file.place == folder || super::parent(&file.place) == Some(folder))
+            && !first.iter().any(|file| is_of_interest(&file.place))
         {
             return Ok((first, Vec::new()));
         }

@@ -105,8 +105,13 @@ impl Neighbours {
         if let Some(known) = self.listed.get(folder) {
             return Ok(known.clone());
         }
-        let look = if is_above_a_file { folder::children } else { folder::first_children };
-        let (files, names) = if_readable(look(folder))?.unwrap_or_default();
+        let may_be_a_tables = |place: &str| place.ends_with(".avro") || metadata_stem(place).is_some();
+        let listed = if is_above_a_file {
+            folder::children(folder)
+        } else {
+            folder::first_children(folder, may_be_a_tables)
+        };
+        let (files, names) = if_readable(listed)?.unwrap_or_default();
         let metadata = files.iter().filter(|file| file.bytes > 0 && metadata_stem(&file.place).is_some());
         if let Some(last) = metadata.map(|file| &file.place).max()
             && let Some(metadata) = if_readable(read_metadata(last))?

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -54,8 +55,11 @@ fn implied(node: &LogicalPlan, is_lasting: &dyn Fn(&str) -> bool) -> Vec<String>
     };
     match node {
         LogicalPlan::Join(join) => {
-            let keys = join.on.iter().flat_map(|(left, right)| [left, right]).flat_map(Expr::column_refs);
-            keys.map(|column| format!("joined by {}", column.flat_name())).collect()
+            let names = |key: &Expr| key.column_refs().into_iter().map(Column::flat_name).sorted().join(" ");
+            join.on
+                .iter()
+                .map(|(left, right)| format!("joined {} to {}", names(left), names(right)))
+                .collect()
         }
         // That is what a list of names after an alias makes.
         LogicalPlan::Projection(all) if all.expr.iter().all(|it| matches!(it, Expr::Alias(_))) => {

@@ -12,14 +12,11 @@ use std::sync::Arc;
 use ballpark_catalog::{Nulls, Repeats};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, JoinType, Result};
-use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 
 use super::Reference;
 use crate::nested::largest_table;
 use crate::online::repeats_as;
-
-/// The aggregates that give one of their values.
-const PICKERS: [&str; 5] = ["min", "max", "first_value", "last_value", "any_value"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Moved {
@@ -183,29 +180,10 @@ fn repeats(key: &Expr, rows: &LogicalPlan, guess: Option<Guess>) -> f64 {
         {
             by_name()
         }
-        LogicalPlan::Aggregate(it) if guess.is_some() => {
-            let Some(value) = picked(it, at) else { return 0.0 };
-            // The rows of one group, which may all have that value, become one.
-            let keys = it.group_expr.iter().map(|key| repeats(key, &it.input, Some(Guess::Likely)));
-            let folded = keys.reduce(f64::min).filter(|_| at >= it.group_expr.len());
-            (repeats(value, &it.input, guess) - folded.unwrap_or(0.0)).max(0.0)
+        // A key that is the only one does not repeat.
+        LogicalPlan::Aggregate(it) if guess.is_some() && it.group_expr.len() > 1 => {
+            it.group_expr.get(at).map_or(0.0, |key| repeats(key, &it.input, guess))
         }
         _ => 0.0,
-    }
-}
-
-/// What a column of a grouping takes from one of the group's rows, if several groups may have it alike.
-fn picked(grouping: &Aggregate, at: usize) -> Option<&Expr> {
-    let keys = &grouping.group_expr;
-    let Some(call) = at.checked_sub(keys.len()) else { return keys.get(at).filter(|_| keys.len() > 1) };
-    // Statistics do not tell whether a condition below it has dropped the hot key.
-    let drops_rows = |step: &LogicalPlan| matches!(step, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
-    let call = grouping
-        .aggr_expr
-        .get(call)
-        .filter(|_| !keys.is_empty() && !super::once::has(&grouping.input, drops_rows))?;
-    match if let Expr::Alias(it) = call { &*it.expr } else { call } {
-        Expr::AggregateFunction(it) if PICKERS.contains(&it.func.name()) => it.params.args.first(),
-        _ => None,
     }
 }
