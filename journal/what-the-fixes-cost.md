@@ -19,7 +19,9 @@ The same again, with events by their own key, from `255d56e` to `f2bff51`, which
 
 Timed roughly, on a busy machine: exact-only queries take 17% to 45% more CPU, and one that uses a windowed CTE twice took 9 times as much.
 
-**Not measured.** The p99 of 200 analysts, anything at 400 million events or more, and the loss of the sample order that queries shared.
+**The main job.** At `ddb7486`, 200 analysts had a p99 of 1.57 s at 400 million events by their own key, with a fixed layout and under faults. It had been 2.3 s at `b81041c`, on another host, so the two do not compare.
+
+**Not measured.** Anything over 400 million events, and the loss of the sample order that queries shared.
 
 **Estimates.** A reader gets none through a view that hides rows. A quotient whose divisor may change sign has no interval.
 
