@@ -33,3 +33,4 @@ spaces, in a `UNION` whose sides had different names, by `IN (SELECT *)` of a ta
 The first two of those four are mended, as `test_a_view_tells_columns_of_any_name_*` shows.
 A fourth found both mended, and that 21 views shared as before through a restart and a restore. But one with `EXCEPT SELECT *` came to show a hidden row when that table was made again with its columns in another order.
 The digest now has which key is joined to which: `test_a_view_tells_columns_that_have_changed_places_*`.
+A fifth found that mended: seven views with `EXCEPT` or `INTERSECT` shared as before through a restart and stopped once the columns changed places, and three that join by name went on sharing the same rows.

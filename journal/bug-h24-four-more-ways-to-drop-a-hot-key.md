@@ -50,6 +50,7 @@ The same tester found both mended, and a third: the `MAX` of rows whose own `WHE
 That tester then ran the same 18 left joins again, and each gave DuckDB's answer in under a second.
 Another found four that had taken under a second and had no end in 8 s: the `MAX` or `MIN` of a hot key that a `HAVING`, a `FILTER` or a `LIMIT` drops, or that a computed key of the groups folds.
 Each guess about an aggregate had another side, so that part **is undone**: no aggregate is followed. The `having` case of `test_a_hot_key_is_dropped_by_whichever_*` shows it.
+A tester who did not write it ran those four again, and each gave DuckDB's answer in under a second, as at `5e9fd2e`.
 
 **What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of an aggregate is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
 Three cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.
