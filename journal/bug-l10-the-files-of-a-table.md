@@ -40,3 +40,4 @@ Now a neighbour that begins with a page of its own files is listed no further (`
 A tester who did not write it counted 16 requests for that file. But with 1,000 manifests listed before metadata that is named `v3.metadata.json`, as Hadoop's catalog names it, the files under `write.data.path` loaded with their deleted rows again.
 A folder whose first page has an Avro or a metadata file is now listed whole: `test_a_tables_metadata_is_found_behind_*`.
 Another found such files refused behind 999, 1,000 and 2,100 manifests, but **still loaded with their deleted rows** if 1,000 other files come first in `metadata`, such as the `.crc` files that Hadoop writes on a local disk.
+After that: a folder is listed whole if any path on its first page has `metadata` or `.avro` in it. The `checksums` case of that test shows it.

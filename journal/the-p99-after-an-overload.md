@@ -30,4 +30,6 @@ At `5e9fd2e`, on seed 1, with a priority above every other program's on its core
 Two of the six windows were under 70% too, at 2.1 and 1.7 a second. Below about 2.2 a second no rule could pass: the queue then never reaches 256 in the 60 s, and such a queue is promised its turn, oldest first.
 Between that and 9 a second, the queue would have to step aside much sooner, and into a backlog that does not itself refuse anybody. That was not tried.
 
+At `ddb7486`, on seed 20707 and a quiet host, the capacity was 7.1, and it recovered. But **it failed**, since one window of six had 4.7 answers a second, or 66%. The cause of that was not sought, and only the scenario shows it.
+
 **Test.** `test_a_slow_cluster_answers_at_once_15_s_after_an_overload` in `tests/defects/test_overload.py` is expected to fail.

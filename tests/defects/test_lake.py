@@ -1838,14 +1838,15 @@ def test_a_file_that_is_named_like_icebergs_has_no_large_neighbour_listed_to_its
     assert pages == [0]
 
 
-def test_a_tables_metadata_is_found_behind_a_page_of_manifests(up, store):
+@pytest.mark.parametrize("name", ["{}-m0.avro", ".{}-m0.avro.crc"], ids=["manifests", "checksums"])
+def test_a_tables_metadata_is_found_behind_a_page_of_other_files(up, store, name):
     cluster, (s3, variables) = up(SMALL), store
     file = write(cluster.folder / "a.parquet", pa.table({"n": [7]})).read_bytes()
     s3.put_object(Bucket="lake", Key="old/files/00000-0-0f3c1a52-7b1e-4c55-9a60-3d2f8e6b7c11.parquet", Body=file)
     metadata = {"location": "s3://lake/old/t", "properties": {"write.data.path": "s3://lake/old/files"}}
     s3.put_object(Bucket="lake", Key="old/t/metadata/v1.metadata.json", Body=json.dumps(metadata))
     for n in range(1000):
-        s3.put_object(Bucket="lake", Key=f"old/t/metadata/{n}-m0.avro", Body=b"x")
+        s3.put_object(Bucket="lake", Key=f"old/t/metadata/{name.format(n)}", Body=b"x")
     assert "old/t" in cluster.run("load", "t", "s3://lake/old/files", env=variables, check=False).stderr
 
 

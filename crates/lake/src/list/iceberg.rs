@@ -105,7 +105,7 @@ impl Neighbours {
         if let Some(known) = self.listed.get(folder) {
             return Ok(known.clone());
         }
-        let may_be_a_tables = |place: &str| place.ends_with(".avro") || metadata_stem(place).is_some();
+        let may_be_a_tables = |place: &str| place.contains(".avro") || place.contains("metadata");
         let listed = if is_above_a_file {
             folder::children(folder)
         } else {
