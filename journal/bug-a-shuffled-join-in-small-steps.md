@@ -2,6 +2,7 @@
 
 **How it showed.** In `embedded` on seed 19609, a join of many rows to many with a `max_step` of 1% had read 48% when it was given up after 90 s. Without that field it took about a second.
 On two tables of 600,000 rows, such steps took over 70 core-seconds, and the query without them 0.4.
+On seed 25111 two joins of many rows to one were given up likewise. Only their record was read.
 
 **Found by.** The checker of promises.
 

@@ -41,3 +41,5 @@ A tester who did not write it counted 16 requests for that file. But with 1,000 
 A folder whose first page has an Avro or a metadata file is now listed whole: `test_a_tables_metadata_is_found_behind_*`.
 Another found such files refused behind 999, 1,000 and 2,100 manifests, but **still loaded with their deleted rows** if 1,000 other files come first in `metadata`, such as the `.crc` files that Hadoop writes on a local disk.
 After that: a folder is listed whole if any path on its first page has `metadata` or `.avro` in it. The `checksums` case of that test shows it.
+A tester who did not write it found three more such layouts refused. With 1,000 `.tmp` files first in a metadata folder called `m`, the deleted rows still load, and no test shows that.
+It costs listings wherever a path has that word: in a bucket called `my-metadata`, a neighbour of 20 pages took 21 requests, where it had taken one.
