@@ -1,5 +1,6 @@
 import os
 import shutil
+from contextlib import contextmanager
 
 import pytest
 from harness import Cluster
@@ -15,19 +16,33 @@ def own_cores():
         os.sched_setaffinity(0, cores[runner * share : (runner + 1) * share])
 
 
-@pytest.fixture
-def up(tmp_path):
-    """`up("--workers 3", BALLPARK_X="1")` starts a cluster, which is stopped and removed after the test."""
+@contextmanager
+def clusters_in(folder):
+    """Gives a function that starts a cluster. At the end they are all stopped, and the folder is removed."""
     clusters = []
 
     def start(flags="--workers 3", **variables):
-        clusters.append(Cluster(tmp_path / str(len(clusters)), flags, **variables))
+        clusters.append(Cluster(folder / str(len(clusters)), flags, **variables))
         return clusters[-1]
 
     yield start
     for cluster in clusters:
         cluster.down()
     logs = [log.read_text(errors="replace") for cluster in clusters for log in cluster.dir.glob("logs/coordinator*.log")]
-    shutil.rmtree(tmp_path, ignore_errors=True)
+    shutil.rmtree(folder, ignore_errors=True)
     # Such a query still ends exact, on the exact-only path. No test may pass that way.
     assert not [line for log in logs for line in log.splitlines() if "workers disagree" in line]
+
+
+@pytest.fixture
+def up(tmp_path):
+    """`up("--workers 3", BALLPARK_X="1")` starts a cluster, which is stopped and removed after the test."""
+    with clusters_in(tmp_path) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def module_up(tmp_path_factory):
+    """Like `up`, for a fixture of module scope that loads its tables once. Its tests must harm no node."""
+    with clusters_in(tmp_path_factory.mktemp("module")) as start:
+        yield start
