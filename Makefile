@@ -17,7 +17,7 @@ LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-defects test-faults
+.PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients test-defects test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
@@ -33,11 +33,16 @@ wheel:
 tools:
 	@scripts/install-tools build test python
 
+lint: lint-rust lint-python
+
 # Clippy cannot use what a build has compiled. In a profile of its own, it need not wait for the build either.
-lint:
+lint-rust:
 	@scripts/install-tools build lint
 	cargo fmt --all --check
 	cargo clippy --workspace --locked --all-targets -- --deny warnings
+
+lint-python: tools
+	scripts/lint-python
 
 # The tests of defects and of faults judge time limits, so they have the machine to themselves.
 test:
