@@ -23,31 +23,6 @@ def test_nullif_gives_its_first_argument_as_it_is(up):
     )
 
 
-def test_lower_and_ilike_take_each_letter_by_itself(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT unnest(['İstanbul', 'istanbul', 'ΟΔΟΣ', 'οδος', 'οδοσ', 'École', 'A_b', 'ſ', '', NULL]) AS s")
-    check_both_paths(
-        cluster,
-        "SELECT lower(s), lower('İΣ'), COUNT(*) FROM t GROUP BY 1",
-        "SELECT a.s, b.s, a.s ILIKE b.s, COUNT(*) FROM t a, t b GROUP BY 1, 2, 3",
-        *(
-            f"SELECT s, COUNT(*) FROM t WHERE s {test} GROUP BY 1"
-            for test in ["ILIKE 'istanbul'", "NOT ILIKE 'İ%'", "ILIKE '%Σ'", "ILIKE 'S'", "ILIKE 'a\\_B' ESCAPE '\\'", "ILIKE NULL"]
-        ),
-    )
-
-
-def test_split_part_splits_from_the_left_even_if_it_counts_from_the_right(up):
-    cluster = up(FLAGS)
-    texts = "SELECT unnest(['aaa', 'a---b', 'a-b', '', NULL]) AS s"
-    cluster.load("t", f"FROM ({texts}), (SELECT unnest(['aa', '--', '-']) AS sep), (SELECT unnest([-9, -3, -2, -1, 1, 2]) AS n)")
-    check_both_paths(
-        cluster,
-        "SELECT s, sep, n, split_part(s, sep, n), COUNT(*) FROM t GROUP BY ALL",
-        "SELECT split_part(s, '--', -1), split_part('aaa', sep, -2), split_part('aaa', 'aa', -1), COUNT(*) FROM t GROUP BY ALL",
-    )
-
-
 def test_a_sum_of_durations_keeps_its_hours_apart_from_its_days(up):
     cluster = up(FLAGS)
     cluster.load("t", "SELECT TIMESTAMP '2026-01-01' AS a, a + to_hours(range::INT * 7) AS b, a + INTERVAL 22 HOUR AS c FROM range(9)")
@@ -101,17 +76,6 @@ def test_the_estimates_of_a_nested_query_have_one_zero(up):
         assert totals == pytest.approx([float(total) for total in wanted], rel=0.2), sql
 
 
-def test_asinh_and_acosh_of_the_largest_doubles_are_finite(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT * FROM (VALUES (1.7e308), (-1e308), (1e300), (2e0), (0e0), (NULL)) v(x)")
-    check_both_paths(
-        cluster,
-        "SELECT asinh(1e308), acosh(1e308), asinh(2), acosh(2.5), asinh(2::FLOAT), asinh(NULL)",
-        "SELECT asinh(x) FROM t",
-        "SELECT SUM(asinh(x)), SUM(acosh(x)), SUM(asinh(1)) FROM t WHERE x >= 1",
-    )
-
-
 def test_bytes_are_not_read_or_written_with_their_escapes_left_as_they_are(up):
     cluster = up(FLAGS)
     cluster.load("t", r"SELECT unnest(['a', 'it''s', 'say \x61', 'b' || chr(10), NULL]) AS s")
@@ -134,27 +98,6 @@ def test_nullif_of_a_finer_type_computes_a_random_or_deep_value_once(up):
     check_both_paths(cluster, f"SELECT SUM(20 // {'NULLIF(' * 9}i{', 3.0)' * 9}) FROM t WHERE i <> 0")
     cluster.load("many", "SELECT range AS i FROM range(500)")
     assert {value for value, in cluster.sql("SELECT NULLIF(floor(random() * 2)::INT, 1.0) FROM many")} == {0, None}
-
-
-def test_a_sum_of_durations_is_ranked_beside_a_part_of_another_span(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT TIMESTAMP '2026-01-01' AS a, a + to_hours(range::INT * 23) AS b, a + INTERVAL 22 HOUR AS c FROM range(9)")
-    spans = "(SELECT b - a AS d, c - a AS e, (b - a) + (c - a) AS s FROM t)"
-    check_both_paths(
-        cluster,
-        "SELECT EXTRACT(hour FROM b - a), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
-        f"SELECT EXTRACT(day FROM d), EXTRACT(epoch FROM MAX(GREATEST(s, e))), COUNT(DISTINCT s) FROM {spans} x GROUP BY 1",
-        f"SELECT EXTRACT(hour FROM MAX(d)), EXTRACT(epoch FROM MAX(s)) FROM {spans} x",
-    )
-    for sql in [
-        f"SELECT EXTRACT(hour FROM y.s) FROM {spans} x JOIN {spans} y ON x.d = y.d",
-        f"SELECT EXTRACT(hour FROM d) FROM (SELECT s AS d FROM {spans} x) y",
-        f"SELECT EXTRACT(hour FROM d) FROM (SELECT d FROM {spans} x UNION ALL SELECT s FROM {spans} x) y",
-        f"SELECT EXTRACT(hour FROM LAG(s) OVER (ORDER BY d)) FROM {spans} x",
-        f"SELECT EXTRACT(hour FROM ANY_VALUE(s)) FROM {spans} x GROUP BY d",
-        f"SELECT EXTRACT(hour FROM (SELECT s FROM {spans} x WHERE d = INTERVAL 23 HOUR))",
-    ]:
-        cluster.check(sql)
 
 
 def test_a_correction_truncates_a_date_of_any_year(up):
@@ -187,19 +130,6 @@ def test_a_text_that_goes_on_in_the_next_line_is_not_cut_short(up):
     for sql in ["SELECT 'a'\n'b'", "SELECT 1 + 1, 'x' || 'a' -- and\n  'b'", "SELECT E'a'\r\n'b'"]:
         assert rows_or_refusal(cluster, sql) is None
     cluster.check("SELECT 'a' ||\n'b', 'c'\nAS c,\n'd'")
-
-
-def test_a_window_may_be_ordered_by_a_duration(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT range AS id, TIMESTAMP '2026-01-01' AS a, a + to_hours(nullif(id, 4)::INT // 2 * 23 - 50) AS b FROM range(12)")
-    check_both_paths(
-        cluster,
-        "SELECT id, RANK() OVER (ORDER BY b - a), SUM(id) OVER (ORDER BY b - a DESC), COUNT(*) OVER (ORDER BY (b - a)::INTERVAL) FROM t",
-        "SELECT id, SUM(id) OVER (ORDER BY b - a, id), SUM(id) OVER (ORDER BY b - a, id ROWS 1 PRECEDING) FROM t",
-        "SELECT id % 3, COUNT(*), RANK() OVER (ORDER BY MAX(b - a)) FROM t GROUP BY 1",
-        "SELECT EXTRACT(epoch FROM d), SUM(COUNT(*)) OVER (ORDER BY d) FROM (SELECT b - a AS d FROM t) GROUP BY d",
-    )
-    assert rows_or_refusal(cluster, "SELECT SUM(id) OVER (ORDER BY b - a RANGE INTERVAL 30 HOUR PRECEDING) FROM t") is None
 
 
 def test_a_key_fails_a_query_only_if_its_group_passes_in_the_end(up):

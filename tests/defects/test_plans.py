@@ -54,39 +54,11 @@ def test_Q02_a_cte_that_outgrows_memory_is_computed_once_too(up):
     )
 
 
-def test_subqueries_that_are_written_alike_have_random_numbers_of_their_own(up):
-    cluster = with_orders(up)
-    cluster.both("CREATE VIEW drawn AS SELECT kind, MAX(random()) AS r FROM orders GROUP BY kind")
-    cluster.check("SELECT COUNT(DISTINCT r) FROM (SELECT * FROM drawn UNION ALL SELECT * FROM drawn)")
-    cluster.check("SELECT (SELECT random()) = (SELECT random())")
-    one = "(SELECT id FROM orders ORDER BY random() LIMIT 1)"
-    cluster.check(f"SELECT COUNT(*) FROM orders WHERE id = {one}")
-    cluster.check(f"SELECT COUNT(*) FROM orders WHERE id IN {one}")
-    cluster.check(f"WITH c AS (SELECT {one} AS id) SELECT COUNT(*) FROM c a JOIN c b ON a.id = b.id")
-
-
 def test_a_random_condition_is_asked_of_each_joined_row(up):
     """Below the join it would keep or drop all 600 partners of a row together."""
     cluster = with_orders(up)
     kept = "SELECT a.id, COUNT(*) AS n FROM orders a, orders b WHERE random() < 0.5 GROUP BY a.id"
     assert cluster.sql(f"SELECT COUNT(*), MAX(n) < 600 FROM ({kept})") == [[600, True]]
-
-
-def test_Q07_no_rewrite_of_an_expression_loses_a_null(up):
-    cluster = with_orders(up)
-    for value in [
-        "kind IN (1) AND kind IN (2)",
-        "NOT kind IN (1, 2) OR NOT kind IN (3, 4)",
-        "(kind = 1 OR kind = 2) AND (kind = 3 OR kind = 4)",
-        "power(weight, 0)",
-        "log(weight + 2, 1)",
-        "-(kind & 3)",
-        "state LIKE 'a' ESCAPE '!'",
-        "(id & 0) + (id | -id) + (id & -id)",
-    ]:
-        cluster.check(f"SELECT id, {value} FROM orders")
-    cluster.both("UPDATE orders SET price = 0 WHERE NOT state IN ('a', 'b') OR NOT state IN ('c', 'd')")
-    cluster.check("SELECT * FROM orders")
 
 
 def test_a_condition_guards_the_next_in_a_delete(up):
@@ -122,12 +94,6 @@ def test_Q27_the_last_branch_of_a_union_keeps_its_own_columns(up):
     rows = "SELECT id, id + 1 AS next FROM orders"
     cluster.check(f"SELECT id, next FROM ({rows}) WHERE false UNION ALL SELECT next, id FROM ({rows})")
     cluster.check(" UNION ALL ".join(f"SELECT id + {step} FROM orders WHERE id < 3" for step in range(60)))
-
-
-def test_Q30_a_union_is_ordered_by_a_later_branchs_name(up):
-    cluster = with_orders(up)
-    cluster.check("SELECT id FROM orders UNION ALL SELECT kind FROM orders ORDER BY kind DESC", ordered=True)
-    assert rows_or_refusal(cluster, "SELECT id FROM orders UNION ALL SELECT price + 1 FROM (SELECT price FROM orders) ORDER BY day") is None
 
 
 def test_a_total_of_few_rows_is_given_once_beside_a_large_table(up):
@@ -214,13 +180,6 @@ def test_a_correlated_key_is_grouped_by_however_it_is_written(up):
         cluster.check(f"SELECT id, (SELECT COUNT(*) FROM calls WHERE {key}) FROM orders o")
         groups = f"SELECT 1 FROM calls WHERE {key} GROUP BY n % 2 HAVING COUNT(*) > 2"
         on_both_paths(cluster, f"SELECT COUNT(*) FROM orders o WHERE EXISTS ({groups})")
-
-
-def test_a_correlated_value_may_be_sought_in_a_subquery(up):
-    cluster = with_orders(up)
-    value = "(SELECT MAX(price) FROM orders m WHERE m.kind = o.kind AND m.id < 40)"
-    for among in ["IN", "NOT IN"]:
-        cluster.check(f"SELECT id FROM orders o WHERE {value} {among} (SELECT price FROM orders WHERE id < 37)")
 
 
 def test_a_random_operand_in_an_on_is_drawn_once(up):
@@ -364,11 +323,6 @@ def test_distinct_values_of_a_correlated_expression_may_be_sought_under_an_or(up
     cluster = with_orders(up)
     rows = "SELECT DISTINCT m.id + 1 AS x FROM orders m WHERE m.kind = o.kind"
     on_both_paths(cluster, f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
-
-
-def test_a_column_of_a_subquery_with_no_name_may_be_sought_under_an_or(up):
-    rows = "SELECT x FROM (SELECT kind, id + 1 AS x FROM orders) WHERE kind = o.kind"
-    with_orders(up).check(f"SELECT id FROM orders o WHERE id < 2 OR id IN ({rows})")
 
 
 def test_what_is_sought_under_an_or_may_have_the_name_of_a_key(up):

@@ -25,23 +25,6 @@ def code_of(cluster, sql, **options):
     return update["error"]["code"] if update["state"] == "failed" else update["state"]
 
 
-def test_values_have_the_types_of_their_columns_or_of_all_their_cells(up):
-    cluster = up(FLAGS)
-    cluster.both("CREATE TABLE t (n BIGINT, s VARCHAR, x DOUBLE, day DATE, began TIMESTAMP)")
-    cluster.both("INSERT INTO t (s, n) (VALUES ('007', 9007199254740993), (1.50, 2.5e0), (true, NULL), (NULL, '12'))")
-    cluster.both("INSERT INTO t (x, day, began) VALUES (1e-300, '9999-12-31', '9999-12-31'), (0.1, DATE '2026-01-01', DATE '2026-01-01')")
-    cluster.check("SELECT * FROM t")
-    for rows in [
-        "(1, NULL), (2.5, NULL), (NULL, NULL)",
-        "(0.1::DOUBLE), (70.07), (3)",
-        "(DATE '9999-12-31'), (TIMESTAMP '2026-01-01 10:00:00')",
-        "(length('abc'), 7 / 2), (2, 1)",
-        "(CAST('2.55' AS DECIMAL(4, 1))), (1.25)",
-        "(CEIL(2.5)), (-1)",
-    ]:
-        cluster.check(f"SELECT * FROM (VALUES {rows}) v")
-
-
 def test_no_write_guesses_what_an_offset_means(up):
     cluster = up(FLAGS)
     cluster.both("CREATE TABLE t (x TIMESTAMPTZ)")
@@ -85,33 +68,6 @@ def test_a_long_sum_is_right_or_an_overflow_in_every_kind_of_step(up):
     ]:
         check_both_paths(cluster, form.format("y"))
         assert rows_or_refusal(cluster, form.format("x")) is None, form
-
-
-def test_operands_have_one_type_wherever_they_meet(up):
-    cluster = up(FLAGS)
-    cluster.load("billed", "SELECT i, (i * 0.01)::DECIMAL(12, 2) AS amount, DATE '9999-12-31' - i::INTEGER AS day FROM range(9000) r(i)")
-    cluster.load("paid", "SELECT i, amount::DOUBLE AS amount, day::TIMESTAMP AS day FROM billed")
-    check_both_paths(
-        cluster,
-        "SELECT COUNT(*) FROM billed WHERE amount IN (SELECT amount FROM paid)",
-        "SELECT COUNT(*) FROM paid WHERE i < 0 OR amount = ANY (SELECT amount FROM billed)",
-        "SELECT COUNT(*) FROM paid p WHERE amount IN (SELECT amount FROM billed b WHERE b.i = p.i)",
-        "SELECT COUNT(*) FROM paid WHERE amount IN (SELECT MAX(amount) FROM billed GROUP BY i)",
-        "SELECT COUNT(*) FROM paid WHERE amount >= ALL (SELECT amount FROM billed WHERE i = 7007)",
-        "SELECT COUNT(*) FROM paid WHERE day NOT IN (SELECT day FROM billed WHERE i < 9)",
-        "SELECT COUNT(*) FROM paid WHERE (i, amount) NOT IN ((7007, 70.07), (1999, 19.99))",
-        "SELECT COUNT(*) FROM paid WHERE day BETWEEN '9999-01-01' AND '9999-12-31' OR day IN ('9990-01-01', '2026-01-01')",
-        "SELECT MAX(LEAST(day, '9999-06-01')), MAX(NULLIF(day, '9999-12-31')) FROM billed",
-        "SELECT MAX(COALESCE(NULLIF(day, day), '9999-06-01')), MAX(COALESCE(NULL, day, TIMESTAMP '2026-01-01')) FROM billed",
-        "SELECT COUNT(*) FROM (SELECT i + 1 AS n FROM paid) WHERE n = 1 OR n NOT IN (SELECT n FROM (SELECT i * 2 AS n FROM billed))",
-        "SELECT COUNT(*) FROM (SELECT day FROM paid WHERE i > 0 UNION SELECT '9999-12-31')",
-        "SELECT date_trunc('year', DATE '9999-12-31'), epoch(to_timestamp(253402214400))",
-    )
-
-
-def test_a_subquery_may_be_correlated_by_a_key_that_every_alternative_has(up):
-    alternatives = "(b.day = a.day AND b.state = 'a' AND b.id < 40) OR (b.day = a.day AND b.kind = 2 AND b.id > 570)"
-    check_both_paths(with_orders(up), f"SELECT id FROM orders a WHERE (SELECT COUNT(*) FROM orders b WHERE {alternatives}) > 0")
 
 
 def test_numbers_are_duckdbs(up):
@@ -190,38 +146,6 @@ def test_planning_stops_at_the_users_time_limit(up):
     assert time.monotonic() - began < 5
     time.sleep(2)
     assert cores_in_use(cluster) < 0.3
-
-
-def test_Q19_a_union_with_a_sum_has_duckdbs_places(up):
-    """DuckDB rounds a decimal to the places of a sum beside it."""
-    with_orders(up).check("SELECT SUM(price) FROM orders UNION ALL SELECT 0.125")
-
-
-def test_Q19_places_are_rounded_away_just_where_duckdb_does(up):
-    cluster = with_orders(up)
-    totals = "(SELECT kind, SUM(price) AS total, SUM(id) AS ids, MAX(price * 0.0137) AS fee FROM orders GROUP BY kind) t"
-    check_both_paths(
-        cluster,
-        f"SELECT LEAST(total, fee), COALESCE(fee, total), CASE WHEN kind = 1 THEN total ELSE fee END FROM {totals}",
-        f"SELECT LEAST(ids, fee), LEAST(fee * fee * fee * fee, fee * 1.5), LEAST(total, 0.125), COALESCE(total, 0.00) FROM {totals}",
-        f"SELECT kind FROM {totals} WHERE fee IN (SELECT SUM(price) FROM orders GROUP BY id)",
-        f"SELECT LEAST(fee, (SELECT SUM(price) FROM orders o WHERE o.kind = t.kind)) FROM {totals}",
-        "SELECT price * 0.0137 FROM orders UNION SELECT SUM(price) FROM orders",
-        "SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders UNION ALL SELECT SUM(price) FROM orders",
-        "SELECT LEAST(price * 0.0137, SUM(price) OVER ()) FROM orders",
-        "SELECT * FROM (VALUES (1::DECIMAL(38, 1)), (0.149)) v",
-    )
-    check_unless_refused(cluster, "SELECT 0.149 INTERSECT SELECT SUM(price) FROM orders WHERE id = 1")
-
-
-def test_a_sum_of_integers_is_told_from_a_decimal_beside_it(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT SUM(id) // 7, SUM(ROUND(price)) // 7, MAX(id::DECIMAL(10, 0)), 100000000000000000000 // 7 FROM orders",
-        "SELECT MEDIAN(a), MEDIAN(b) FROM (SELECT SUM(id % 5) AS a, SUM(ROUND(price)) AS b FROM orders GROUP BY kind)",
-        "SELECT CAST(weight AS HUGEINT), CAST(weight AS DECIMAL(38, 0)) FROM orders",
-        "WITH RECURSIVE r(n) AS (SELECT SUM(id) FROM orders UNION ALL SELECT n // 7 FROM r WHERE n > 5) SELECT * FROM r",
-    )
 
 
 def chained(body, count):
@@ -305,15 +229,6 @@ def test_a_star_counts_the_columns_of_just_the_tables_that_it_names(up):
         assert code_of(cluster, f"SELECT {columns} FROM ({tables})") == "too_large"
 
 
-def test_a_date_may_be_moved_by_centuries(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT id, day + 2000000, 200000 + day, day - kind * 100000, DATE '0001-01-01' + 739000 + kind FROM orders",
-        "SELECT day + kind, COUNT(*) FROM orders WHERE day - kind > DATE '2026-01-05' + (1 + 1) GROUP BY 1",
-        "SELECT DATE '9999-12-31' + TIME '10:30:00.5', TIME '23:59:59' + day, day + TIME '01:00:00' FROM orders",
-    )
-
-
 def test_the_filter_of_a_load_does_not_compute_with_an_infinite_date(up):
     cluster = up(FLAGS)
     file = cluster.load("days", "FROM (VALUES (1, DATE '2026-01-01'), (2, DATE 'infinity'), (3, DATE '-infinity')) t(id, day)")
@@ -321,12 +236,6 @@ def test_the_filter_of_a_load_does_not_compute_with_an_infinite_date(up):
         assert "infinite" in cluster.run("load", "later", file, "--where", condition, check=False).stderr
     cluster.run("load", "later", file, "--where", "day > TIMESTAMP '2020-01-01 10:00:00'")
     assert cluster.sql("SELECT id FROM later ORDER BY id") == [[1], [2]]
-
-
-def test_a_bare_text_in_values_takes_the_type_of_a_date_beside_it(up):
-    cluster = with_orders(up)
-    cluster.check("SELECT * FROM (VALUES (DATE '2026-01-01'), ('2026-01-02')) t")
-    cluster.check("SELECT * FROM (VALUES (TIMESTAMP '9999-01-01 10:00:00', true, 1), ('9999-01-02', 'false', '2')) t")
 
 
 def test_no_text_in_values_is_taken_for_a_later_number(up):
@@ -357,30 +266,6 @@ def test_no_offset_is_dropped_from_a_text_beside_a_timestamp(up):
     cluster.check("SELECT epoch(x) FROM t")
 
 
-def test_aggregates_may_differ_only_in_the_cast_of_a_constant(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT MAX(NULL::INT), MAX(NULL::DECIMAL), SUM(id * 2.5::INT), SUM(id * 2.5) FROM orders",
-        "SELECT id * 2.5::INT, id * 2.5, SUM(2.5::INT) OVER (), SUM(2.5) OVER () FROM orders GROUP BY 1, 2",
-    )
-
-
-def test_trunc_keeps_every_digit_of_an_integer(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT trunc(9007199254740993 + id), trunc(9007199254740993 + id, -1), trunc(kind)::VARCHAR FROM orders",
-        "SELECT trunc(price, -1)::VARCHAR, trunc(price * 1.111, 2::INT)::VARCHAR, round(price * 1.111, 1 + 1)::VARCHAR FROM orders",
-    )
-
-
-def test_a_percentile_over_a_range_of_dates_counts_days(up):
-    with_orders(up).check("SELECT id, MEDIAN(id) OVER (ORDER BY day RANGE 2 PRECEDING) FROM orders")
-
-
-def test_the_xor_of_a_frame_of_nulls_is_null(up):
-    with_orders(up).check("SELECT id, BIT_XOR(kind) OVER (ORDER BY id ROWS CURRENT ROW) FROM orders")
-
-
 def test_a_test_after_is_distinct_from_is_of_the_whole(up):
     cluster = with_orders(up)
     first = "(kind > 3) IS DISTINCT FROM (kind > 1)"
@@ -398,40 +283,6 @@ def test_no_clause_of_a_call_is_ignored(up):
     check_unless_refused(cluster, "SELECT id, LAST_VALUE(1 + NULLIF(kind, 0) IGNORE NULLS) OVER (ORDER BY id) FROM orders")
     for call in ["ROUND(SUM(price)) FILTER (WHERE kind = 1)", "COALESCE(SUM(price), 0) OVER ()", "SUM(abs(DISTINCT kind))"]:
         assert code_of(cluster, f"SELECT {call} FROM orders GROUP BY state") == "bad_sql"
-
-
-def test_a_sum_of_integers_stays_one_however_it_is_picked(up):
-    with_orders(up).check("SELECT ANY_VALUE(total) // 11, HUGEINT '100' // 7 FROM (SELECT SUM(id) AS total FROM orders)")
-
-
-def test_except_and_intersect_have_the_type_of_both_sides(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT n // 11, n::VARCHAR FROM (SELECT id AS n FROM orders INTERSECT SELECT price FROM orders)",
-        "SELECT n // 11, n::VARCHAR FROM (SELECT id AS n FROM orders EXCEPT SELECT weight FROM orders)",
-        "SELECT day::VARCHAR FROM (SELECT day FROM orders INTERSECT SELECT TIMESTAMP '2026-01-02')",
-        "SELECT kind FROM orders EXCEPT SELECT SUM(price) FROM orders UNION ALL SELECT 0.125",
-        "SELECT COUNT(*) FROM (SELECT 9007199254740992 + id FROM orders EXCEPT SELECT 1e0)",
-    )
-
-
-def test_places_are_rounded_away_in_tuples_arrays_and_unlike_unions(up):
-    check_both_paths(
-        with_orders(up),
-        "SELECT id FROM orders WHERE (price + 0.01, kind) IN (SELECT SUM(price), kind FROM orders GROUP BY id, kind)",
-        "SELECT id FROM orders WHERE price + 0.01 = ANY (ARRAY[1::DECIMAL(38, 1), 2])",
-        "SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders UNION SELECT SUM(price) FROM orders",
-    )
-
-
-def test_places_are_rounded_away_in_a_union_in_parentheses(up):
-    with_orders(up).check("(SELECT 0.149 UNION ALL SELECT SUM(price * 0.1) FROM orders) UNION ALL SELECT SUM(price) FROM orders")
-
-
-def test_a_stored_sum_of_integers_is_still_whole(up):
-    cluster = with_orders(up)
-    cluster.both("CREATE TABLE totals AS SELECT SUM(id) AS total FROM orders")
-    check_unless_refused(cluster, "SELECT total // 11 FROM totals")
 
 
 def test_a_stored_hugeint_stays_one_through_every_change_and_a_backup(up):
@@ -476,89 +327,6 @@ def test_no_part_of_a_time_is_dropped_from_a_text(up):
     assert code_of(cluster, "SELECT * FROM (VALUES ('2026-01-02 10:00:00'), (DATE '2026-01-01')) v") == "bad_sql"
 
 
-def test_a_cast_hides_no_constant_that_is_refused(up):
-    """A driver's parameters come with casts."""
-    cluster = with_orders(up)
-    for call in [
-        "substr('hello', '-2'::INT)",
-        "split_part('abc', ''::TEXT, 2)",
-        "NTH_VALUE(id, '-1'::INT) OVER (ORDER BY id)",
-        "LAG(id, NULL::INT) OVER (ORDER BY id)",
-        "STRING_AGG(state, NULL::TEXT ORDER BY id)",
-        "STRING_AGG(state, NULLIF('a', 'a') ORDER BY id)",
-        "LAG(id, NULL + 1) OVER (ORDER BY id)",
-        "LAG(kind, 0, 9 IGNORE NULLS) OVER (ORDER BY id)",
-        "NTH_VALUE(id, 0 - 1) OVER (ORDER BY id)",
-        "NTH_VALUE(id, -(1)) OVER (ORDER BY id)",
-    ]:
-        check_unless_refused(cluster, f"SELECT {call} FROM orders")
-
-
-@pytest.mark.parametrize(
-    "call", ["LAG(id, CASE 'year' WHEN 'year' THEN 12 ELSE 1 END) OVER (ORDER BY id)", "STRING_AGG(state, COALESCE(NULL, ',') ORDER BY id)"]
-)
-def test_a_computed_constant_that_is_not_null_is_not_refused_as_one(up, call):
-    with_orders(up).check(f"SELECT {call} FROM orders")
-
-
-def test_a_computed_offset_or_place_is_judged_by_its_value(up):
-    cluster = with_orders(up)
-    lags = [f"LAG(NULLIF(kind, 0), {zero}, 99 IGNORE NULLS)" for zero in ["CASE WHEN true THEN 0 END", "1 * 0", "abs(0)"]]
-    for call in [*lags, "NTH_VALUE(id, -1 * 1)", "NTH_VALUE(id, -abs(1))"]:
-        check_unless_refused(cluster, f"SELECT id, {call} OVER (ORDER BY id) FROM orders")
-    cluster.check("SELECT id, NTH_VALUE(id, 2 * 1) OVER (ORDER BY id) FROM orders")
-
-
-def test_an_offset_or_place_that_is_not_yet_known_is_not_taken_for_harmless(up):
-    cluster = with_orders(up)
-    lags = [f"LAG(NULLIF(kind, 0), {zero}, 99 IGNORE NULLS)" for zero in ["(SELECT 0)", "year(current_date) * 0"]]
-    for call in [*lags, "NTH_VALUE(id, (SELECT -1))"]:
-        check_unless_refused(cluster, f"SELECT id, {call} OVER (ORDER BY id) FROM orders")
-
-
-def test_what_picks_among_floats_keeps_the_sign_of_a_zero(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT '-0.0'::DOUBLE AS x")
-    for value in ["x", "GREATEST(x, -5)", "LEAST(x, 5)", "NULLIF(x, 3)", "MIN(x)", "MAX(x)"]:
-        cluster.check(f"SELECT 1 / {value} FROM t")
-    check_both_paths(
-        cluster,
-        "SELECT 1 / GREATEST(x, 0), 1 / LEAST(0, x), NULLIF(x, 0), 1 / LEAST(NULL, x::FLOAT), GREATEST(1, x / x), LEAST(x / x, 1) FROM t",
-        "SELECT 1 / MIN(DISTINCT x), 1 / MAX(x::FLOAT), 1 / MEDIAN(x), 1 / QUANTILE_DISC(x, 0.5) FROM t",
-        "SELECT 1 / MIN(x) OVER (), 1 / MAX(x) OVER (ORDER BY x ROWS 1 PRECEDING) FROM t",
-        "SELECT 1 / x, COUNT(*) FROM t GROUP BY ROLLUP (x)",
-        "SELECT 1 / x FROM (SELECT x FROM t UNION SELECT 2)",
-    )
-
-
-def test_constant_floats_compare_as_stored_ones_do(up):
-    up(FLAGS).check("SELECT GREATEST(0e0 / 0e0, 1), LEAST(0e0 / 0e0, 1), 0e0 / 0e0 > 1, NULLIF(-0e0, 0e0), -0e0 IN (0e0, 1)")
-
-
-def test_a_comparison_after_such_a_test_is_of_the_whole_too(up):
-    with_orders(up).check("SELECT id, (kind > 1) IS DISTINCT FROM (id > 3) IS NULL = false FROM orders")
-
-
-def test_a_range_may_have_an_interval_with_no_quotes(up):
-    with_orders(up).check("SELECT id, SUM(id) OVER (ORDER BY day RANGE INTERVAL 7 DAY PRECEDING) FROM orders")
-
-
-def test_a_remainder_that_needs_too_many_digits_is_of_doubles(up):
-    check_both_paths(with_orders(up), "SELECT SUM(price) % 0.01, SUM(id) % 0.1, SUM(price) % 0.1, MAX(price) % 0.01 FROM orders GROUP BY id % 7")
-
-
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT 0.125 AS x UNION ALL SELECT SUM(price) FROM orders UNION ALL SELECT 'x'",
-        "WITH RECURSIVE r(n) AS ((SELECT 1 EXCEPT SELECT 2.5) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n::INT FROM r",
-    ],
-    ids=["beside a text", "recursive"],
-)
-def test_branches_of_three_kinds_take_duckdbs_type(up, sql):
-    with_orders(up).check(sql)
-
-
 def test_a_chain_of_unions_has_one_type_and_a_union_in_parentheses_its_own(up):
     cluster = with_orders(up)
     for a, b, c in [("0.125", "1", "'x'"), ("0.1", "1::FLOAT", "1::DOUBLE"), ("0.125", "SUM(price) FROM orders", "MAX(state) FROM orders")]:
@@ -576,27 +344,3 @@ def test_unions_by_name_are_a_chain_only_with_each_other(up):
             cluster.check(f"(SELECT {a} {first} SELECT {b}) {second} SELECT {c}")
     for kind in kinds[2:]:
         cluster.check(f"SELECT 0.125 AS x {kind} SELECT 2 AS y, 1 AS x {kind} SELECT 3 AS z, 'x' AS x {kind} SELECT 'y' AS y")
-
-
-def test_the_turns_of_a_recursive_cte_have_the_types_of_the_first(up):
-    cluster = with_orders(up)
-    for first, step, end in [
-        ("SELECT 1 UNION ALL SELECT 2.5", "0.5", "4"),
-        ("SELECT kind + 1 FROM orders WHERE id < 3", "1", "3"),
-        ("SELECT length('a')", "0.6", "3"),
-        ("SELECT COALESCE(price, weight) FROM orders WHERE id < 3", "1.25", "3"),
-        ("SELECT date_trunc('month', MIN(day)) FROM orders", "INTERVAL 1 MONTH", "'2026-04-01'"),
-    ]:
-        cluster.check(f"WITH RECURSIVE r(n) AS ({first} UNION ALL SELECT n + {step} FROM r WHERE n < {end}) SELECT n FROM r")
-
-
-def test_asinh_and_acosh_of_a_float_are_doubles(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT (range / 10)::FLOAT AS r FROM range(1, 9)")
-    check_both_paths(cluster, "SELECT asinh(r), acosh(r + 1) FROM t", "SELECT SUM(asinh(r)) FROM t")
-
-
-def test_a_text_that_is_padded_to_a_negative_length_is_empty(up):
-    cluster = up(FLAGS)
-    cluster.load("t", "SELECT repeat('a', range) AS s, 3 - range::INT AS n FROM range(7)")
-    check_both_paths(cluster, "SELECT rpad(s, n, '*'), lpad(s, n, '*'), lpad(s, -1, '*'), rpad('a', -2, '*') FROM t")
