@@ -75,7 +75,7 @@ fn on_threads(threads: usize, command: impl Future<Output = Result<()>>) -> Resu
     static DETACHING: Mutex<()> = Mutex::new(());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.on_thread_stop(|| drop(DETACHING.lock()));
-    runtime.thread_stack_size(ballpark_plan::STACK_BYTES);
+    runtime.thread_stack_size(ballpark_sql::STACK_BYTES);
     // Threads that block take jobs in turn, so a few jobs a second would keep dozens alive, each with its memory.
     let runtime =
         runtime.worker_threads(threads).thread_keep_alive(Duration::from_millis(200)).enable_all().build()?;

@@ -189,7 +189,7 @@ impl Coordinator {
         let stopping = stop.clone().drop_guard();
         let thread = std::thread::Builder::new()
             .name("upkeep".into())
-            .stack_size(ballpark_plan::STACK_BYTES)
+            .stack_size(ballpark_sql::STACK_BYTES)
             .spawn(move || {
                 let _alive = alive;
                 runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))

@@ -10,12 +10,12 @@ pub use ballpark_exact::{
     trusted_rules,
 };
 use ballpark_exact::{Cluster, Holder, Sink};
+use ballpark_scheduler::pool::Priority;
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 
 use crate::copies::Find;
-use crate::pool::Priority;
 use crate::{Coordinator, Located, WorkerNode};
 
 #[async_trait]

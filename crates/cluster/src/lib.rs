@@ -1,4 +1,4 @@
-//! Rounds, hedging and the merge tree; loading and repair.
+//! Rounds and the merge tree; loading and repair.
 
 mod access;
 mod clock;
@@ -6,14 +6,11 @@ mod coordinator;
 mod copies;
 mod correct;
 mod exact;
-mod fairness;
 mod load;
 mod membership;
-mod pool;
 mod projection;
 mod query;
 mod reachability;
-mod scatter;
 mod task;
 mod upkeep;
 mod witness;

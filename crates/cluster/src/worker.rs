@@ -8,12 +8,12 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_catalog::Mirror;
 use ballpark_error::Result;
+use ballpark_scheduler::pool::Pool;
 use ballpark_storage::{Cache, Store};
 use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::pool::Pool;
 use crate::{clock, copies, correct, exact, load, membership, projection, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;

@@ -20,7 +20,8 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{DIRECTORY_SPARSEST, Edition, Lookup, Recipe, Step};
+use ballpark_plan::{DIRECTORY_SPARSEST, Lookup, Recipe, Step};
+use ballpark_sql::Edition;
 use ballpark_storage::{Rows, Segment, SegmentId};
 use parking_lot::Mutex;
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Polynomial, Recipe, Scalar, Step, Term};
+use ballpark_plan::{Polynomial, Recipe, Step, Term};
+use ballpark_sql::Scalar;
 
 use crate::dictionary::Keys;
 use crate::frame::{Frame, concatenate};

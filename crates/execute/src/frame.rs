@@ -12,7 +12,8 @@ use arrow::ipc::writer::StreamWriter;
 use arrow::{array::AsArray, buffer::BooleanBuffer};
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, shown_bytes};
-use ballpark_plan::{Polynomial, Scalar, widen};
+use ballpark_plan::Polynomial;
+use ballpark_sql::{Scalar, widen};
 use ballpark_storage::Position;
 use bytes::Bytes;
 

@@ -5,7 +5,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Join, JoinKind, Scalar, Stop};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Join, JoinKind};
+use ballpark_sql::Scalar;
 
 use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
 use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};

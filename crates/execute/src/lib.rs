@@ -26,7 +26,7 @@ mod tally;
 mod totals;
 
 pub use ballpark_estimate::Sampling;
-pub use ballpark_plan::Stop;
+pub use ballpark_finalize::Stop;
 pub use basis::{Basis, DISAGREEMENT, disagreement};
 pub use lookup::Prepared;
 pub use program::{Program, Segments};

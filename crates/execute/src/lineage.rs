@@ -1,6 +1,7 @@
 //! Where the columns and the rows of a recipe's steps come from.
 
-use ballpark_plan::{JoinKind, Reach, Recipe, Right, Scalar, Step};
+use ballpark_plan::{JoinKind, Reach, Recipe, Right, Step};
+use ballpark_sql::Scalar;
 use itertools::Itertools;
 
 /// The columns of a step that count the rows which were folded into each of its own.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Edition, Input, Lookup, Recipe, Scalar, Source, Step, Stop};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Lookup, Recipe, Source, Step};
+use ballpark_sql::{Edition, Input, Scalar};
 use ballpark_storage::{PartitionId, Position, SegmentId, positions_of_partition};
 use bytes::Bytes;
 use itertools::Itertools;

@@ -12,7 +12,8 @@ use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{EXACT_SUM, Polynomial, Scalar};
+use ballpark_plan::Polynomial;
+use ballpark_sql::{EXACT_SUM, Scalar};
 use itertools::izip;
 use multiversion::multiversion;
 

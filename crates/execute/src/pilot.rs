@@ -4,7 +4,8 @@ use arrow::array::{Array, AsArray};
 use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Int64Type};
 use ballpark_error::Result;
-use ballpark_plan::{Observation, PilotScan, Step, Stop};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Observation, PilotScan, Step};
 
 use crate::frame::Frame;
 use crate::sample::Batch;

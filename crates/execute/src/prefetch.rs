@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use ballpark_error::Result;
-use ballpark_plan::{Filter, Right, Step, Stop};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Filter, Right, Step};
 use ballpark_storage::{Projected, Segment, SegmentId, prefetch};
 
 use crate::sample::{Batch, Itinerary, Sample};

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Right, Source, Step, Stop};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Recipe, Right, Source, Step};
 use ballpark_storage::Segment;
 
 use crate::basis::{Basis, Subject};

@@ -5,7 +5,8 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Filter, Polynomial, Scalar};
+use ballpark_plan::{Filter, Polynomial};
+use ballpark_sql::Scalar;
 use ballpark_storage::Rows;
 
 use crate::Counts;

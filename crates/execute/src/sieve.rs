@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use arrow::array::ArrayRef;
 use ballpark_error::Result;
-use ballpark_plan::Scalar;
+use ballpark_sql::Scalar;
 
 use crate::dictionary::key_integers;
 

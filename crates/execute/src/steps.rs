@@ -9,7 +9,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::ScalarBuffer;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Scalar, Source, Step};
+use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Source, Step};
+use ballpark_sql::Scalar;
 use ballpark_storage::positions;
 use itertools::{Itertools, izip};
 

@@ -7,7 +7,7 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_error::{Error, Result};
-use ballpark_plan::Scalar;
+use ballpark_sql::Scalar;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 

@@ -4,19 +4,13 @@
 //! any division of the driver's rows into slices, to the totals of the whole query. That one property
 //! gives the estimates and the exact answer alike, and everything here is chosen to keep it.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::{Index, IndexMut};
 
 use arrow::datatypes::DataType;
-use ballpark_catalog::Table;
+use ballpark_sql::{EXACT_SUM, Input, Scalar};
 use ballpark_storage::Span;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-
-use crate::Scalar;
-
-/// The type of a sum of integers, and of the unscaled integers of decimals.
-pub const EXACT_SUM: DataType = DataType::Decimal128(38, 0);
 
 /// A directory's keys must fill at least one in this many of the places between the least and the greatest.
 pub const DIRECTORY_SPARSEST: u64 = 4;
@@ -88,42 +82,6 @@ pub struct Distribution {
     pub value: Scalar,
     /// How many times a row counts, since folded rows stand for many.
     pub rows: Polynomial,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Input {
-    /// The name under which updates report its fraction. Unique within the query.
-    pub alias: String,
-    pub table: String,
-    pub edition: Edition,
-    /// The type of each of the table's columns.
-    pub types: Vec<DataType>,
-}
-
-impl Input {
-    pub fn new(alias: String, table: &Table) -> Self {
-        let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-        let identity = BuildHasherDefault::<DefaultHasher>::new().hash_one((table.id, &table.name));
-        let edition = Edition { table: identity, last_loads: table.last_loads, rows: table.rows() };
-        Self { alias, table: table.name.clone(), edition, types }
-    }
-}
-
-/// Which rows a table holds, however they are cut into segments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Edition {
-    /// A table and its projections may have the same marks, and the same number of rows.
-    pub table: u64,
-    /// As in [`ballpark_catalog::Table::last_loads`].
-    pub last_loads: [u64; 32],
-    pub rows: u64,
-}
-
-impl Edition {
-    /// Rows are only ever added. It says no of an edition that is too many loads back to tell.
-    pub fn includes(&self, other: &Self) -> bool {
-        self.table == other.table && self.last_loads.contains(&other.last_loads[0])
-    }
 }
 
 /// A tree of steps over numbered columns. The path of `input` and `left` children leads to the driver.

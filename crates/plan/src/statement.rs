@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
-use ballpark_estimate::Limits;
+use ballpark_error::Result;
+use ballpark_estimate::{Limits, Sample};
+use ballpark_finalize::{Domain, Finish, Part, Shape};
+use ballpark_finalize::{Groups, Sampled, Stop};
+use ballpark_sql::{Input, Reference, barrier};
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
-use crate::nested::Part;
-use crate::online::Domain;
-use crate::sql::{Reference, barrier};
-use crate::{Finish, Input, NestedPlan, Pilot, Recipe};
+use crate::{NestedPlan, Pilot, Recipe};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
@@ -103,6 +104,30 @@ pub struct OnlinePlan {
     pub(crate) joined_rows: f64,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
+}
+
+impl OnlinePlan {
+    /// Its groups after so many pairs of slices, for an outer query to read.
+    pub fn sampled(&self, groups: &Groups, sample: Sample, pairs: u32, stop: Stop) -> Result<Sampled> {
+        let shape = Shape {
+            finish: &self.finish,
+            schema: &self.schema,
+            domains: &self.domains,
+            are_whole: self.key_of_a_group.is_some(),
+            may_lack_groups: self.second_pass.is_some(),
+        };
+        Sampled::new(shape, groups, sample, pairs, stop)
+    }
+
+    /// Before the first round.
+    pub(crate) fn unread(&self) -> Result<Sampled> {
+        let (keys, measures) = (self.recipe.groups.iter(), self.recipe.measures.iter());
+        let groups = Groups {
+            keys: keys.map(|key| arrow::array::new_empty_array(key.data_type())).collect(),
+            measures: measures.map(|measure| arrow::array::new_empty_array(&measure.data_type())).collect(),
+        };
+        self.sampled(&groups, Sample::empty(&self.limits), u32::MAX, &|| Ok(()))
+    }
 }
 
 /// Guesses from statistics. They decide only how much the first round reads.

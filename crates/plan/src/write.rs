@@ -8,11 +8,12 @@ use arrow::compute::{filter_record_batch, not};
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Change, Definition, Table};
 use ballpark_error::Result;
+use ballpark_sql::Scalar;
 use ballpark_storage::{SegmentId, convert};
 use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 
-use crate::{ExactPlan, Scalar};
+use crate::ExactPlan;
 
 #[derive(Clone, Debug)]
 pub enum Write {

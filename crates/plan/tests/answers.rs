@@ -6,7 +6,8 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema};
 use ballpark_catalog::{Snapshot, Stored, Table};
 use ballpark_estimate::{Estimator, Width};
-use ballpark_plan::{Answer, Asked, Groups, Measure, Statement, plan};
+use ballpark_finalize::{Answer, Asked, Groups};
+use ballpark_plan::{Measure, Statement, plan};
 use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 
 /// One table, `t (k, a, b)`, whose values lie between 0 and 500.

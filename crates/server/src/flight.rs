@@ -333,7 +333,7 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
             let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
             return literal(&ballpark_storage::convert(&value.slice(0, 1), &micros)?);
         }
-        kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_plan::type_name(kind)),
+        kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_sql::type_name(kind)),
         kind if kind.is_string() || kind.is_null() => None,
         kind => return Err(Error::user("unsupported", format!("a parameter cannot be of the type {kind}"))),
     };

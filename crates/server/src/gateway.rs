@@ -84,7 +84,7 @@ impl Gateway {
         caller.require(Role::Loader, "load")?;
         let latest = self.coordinator.snapshot_to_read(false).await?;
         caller.require_not_shut_out(&latest.access)?;
-        ballpark_plan::require_writable(table, &caller.sight_of(&latest, &latest))
+        ballpark_sql::require_writable(table, &caller.sight_of(&latest, &latest))
     }
 
     /// What holds for the caller until a connection or a request says otherwise.
@@ -101,7 +101,7 @@ impl Gateway {
         let (mut names, mut views) = (vec![QUERY_HISTORY], Vec::from_iter(known.views.iter()));
         for at in 0.. {
             let Some(&name) = names.get(at) else { break };
-            let above = views.extract_if(.., |(_, view)| ballpark_plan::may_name(view, name));
+            let above = views.extract_if(.., |(_, view)| ballpark_sql::may_name(view, name));
             names.extend(above.map(|(name, _)| name.as_str()));
         }
         names.retain(|name| caller.may_read(&known.access, name));
@@ -168,7 +168,7 @@ impl Gateway {
 /// Before a client's SQL is cut into tokens.
 pub fn check_sql(sql: &str) -> Result<()> {
     check_length(sql)?;
-    ballpark_plan::afford_tokens(sql)
+    ballpark_sql::afford_tokens(sql)
 }
 
 pub fn check_length(sql: &str) -> Result<()> {

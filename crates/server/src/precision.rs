@@ -4,7 +4,7 @@
 
 use ballpark_cluster::QueryRequest;
 use ballpark_error::{Error, Result};
-use ballpark_plan::Largest;
+use ballpark_finalize::Largest;
 
 use crate::text::parse_share;
 

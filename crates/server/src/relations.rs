@@ -41,11 +41,11 @@ fn list(visible: &Snapshot, all: &Snapshot, role: Role) -> Vec<Relation> {
         name: table.name.clone(),
         is_view: false,
         rows: table.rows(),
-        takes_rows: role >= Role::Loader && ballpark_plan::require_writable(&table.name, all).is_ok(),
+        takes_rows: role >= Role::Loader && ballpark_sql::require_writable(&table.name, all).is_ok(),
         schema: table.schema.clone(),
     });
     let views = visible.views.keys().map(|name| {
-        let sql = format!("SELECT * FROM {}", ballpark_plan::quoted(name));
+        let sql = format!("SELECT * FROM {}", ballpark_sql::quoted(name));
         let schema = ballpark_plan::plan_exactly(&sql, all, "").map(|plan| plan.schema);
         let schema = schema.unwrap_or_else(|_| arrow::datatypes::Schema::empty().into());
         Relation { id: id_of(name), name: name.clone(), is_view: true, rows: 0, takes_rows: false, schema }

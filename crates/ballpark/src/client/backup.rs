@@ -21,7 +21,7 @@ use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
 };
 use ballpark_error::{Error, Result};
-use ballpark_plan::quoted;
+use ballpark_sql::quoted;
 use ballpark_storage::{SegmentId, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -311,7 +311,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         }
     }
     for (name, sql) in views.iter().filter(|_| admins_views.is_none()) {
-        if ballpark_plan::names_in(sql).iter().any(|name| closed.contains_key(name)) {
+        if ballpark_sql::names_in(sql).iter().any(|name| closed.contains_key(name)) {
             let why = "since the backup does not say who made it; read its SQL, and replace it to trust it";
             eprintln!(
                 "warning: the view {} shares nothing that is closed, {why}",

@@ -32,7 +32,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     let strings =
         tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
     let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
-    let Ok(statement) = ballpark_plan::as_written(&numbered) else { return Ok(sql.into()) };
+    let Ok(statement) = ballpark_sql::as_written(&numbered) else { return Ok(sql.into()) };
     let mut found = Patterns { tokens: &tokens, found: Vec::new(), names: Vec::new(), tables: Vec::new() };
     let _ = statement.visit(&mut found);
     let only_reads_them = matches!(

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use ballpark_plan::Largest;
+use ballpark_finalize::Largest;
 use futures::TryStreamExt;
 use serde_json::Value;
 

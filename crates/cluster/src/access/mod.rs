@@ -23,7 +23,7 @@ pub(crate) fn plan(caller: &Caller, avoided: &Avoided, sql: &str, snapshot: &Sna
         return Err(Error::bug("a statement was to be planned without its caller's grants"));
     }
     caller.require_not_shut_out(snapshot.latest_access())?;
-    ballpark_plan::afford_tokens(sql)?;
+    ballpark_sql::afford_tokens(sql)?;
     match statements::plan(caller, snapshot, sql)? {
         Some(statement) => Ok(statement),
         None => {

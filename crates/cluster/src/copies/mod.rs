@@ -224,7 +224,7 @@ pub(crate) fn with<N, R, F>(node: &Arc<N>, handler: fn(Arc<N>, R) -> F) -> impl 
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let (work, _waiting) = crate::pool::while_awaited(work);
+    let (work, _waiting) = ballpark_scheduler::pool::while_awaited(work);
     tokio::task::spawn_blocking(work).await.map_err(Error::bug)?
 }
 

@@ -12,7 +12,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, date32_to_datetime};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
-use ballpark_plan::quoted;
+use ballpark_sql::quoted;
 use ballpark_storage::SegmentId;
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -16,7 +16,9 @@ use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{PassingWork, shown_bytes};
-use ballpark_plan::{Rewrite, Scalar};
+use ballpark_plan::Rewrite;
+use ballpark_scheduler::pool::give_way;
+use ballpark_sql::Scalar;
 use ballpark_storage::{Layout, Rows, Segment, SegmentId, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +27,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::spool::SpooledRows;
 use crate::copies::{Remove, blocking, with};
-use crate::pool::give_way;
 use crate::{Located, WorkerNode};
 
 /// Or a third of the node's memory, if that is less.

@@ -225,7 +225,7 @@ impl Coordinator {
 
     fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
         let now = self.catalog.known();
-        writer.map_or(Ok(()), |writer| ballpark_plan::require_writable(table, &writer.sight_of(&now, &now)))
+        writer.map_or(Ok(()), |writer| ballpark_sql::require_writable(table, &writer.sight_of(&now, &now)))
     }
 
     /// The key of a staging table may spell the name of a table that an earlier release let be made, with grants of its own.

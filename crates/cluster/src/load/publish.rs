@@ -6,7 +6,8 @@ use ballpark_catalog::{
     Change, Definition, HolderChange, NO_TABLE, Placed, Publication, Snapshot, staging_name,
 };
 use ballpark_error::{Error, Result};
-use ballpark_plan::{CorrectionPlan, Statement, Write, quoted};
+use ballpark_plan::{CorrectionPlan, Statement, Write};
+use ballpark_sql::quoted;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 

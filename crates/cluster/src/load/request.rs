@@ -100,7 +100,7 @@ impl LoadRequest {
             !readers.contains_key(name) && readers.get(other).is_some_and(|it| !it.contains(PUBLIC))
         };
         let loosely = folded.strip_prefix("public.").unwrap_or(&folded).trim_matches('"').to_owned();
-        let mut meanings = ballpark_plan::name_in_sql(&name.replace('`', "\"")).into_iter().chain([loosely]);
+        let mut meanings = ballpark_sql::name_in_sql(&name.replace('`', "\"")).into_iter().chain([loosely]);
         let Some(in_sql) = meanings.find(|it| !exists(name) && (exists(it) || is_closed(it))) else {
             return Ok(());
         };

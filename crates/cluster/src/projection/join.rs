@@ -12,6 +12,7 @@ use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_catalog::{Definition, ProjectionDefinition, Snapshot, Stored, Table, Worker};
 use ballpark_error::{Error, Result};
+use ballpark_scheduler::pool::Priority;
 use ballpark_storage::{Rows, Segment};
 use ballpark_transport::{Request, Router};
 use futures::future::try_join_all;
@@ -23,7 +24,6 @@ use serde::{Deserialize, Serialize};
 use super::lookup::{Lookup, Partners, all_valid};
 use crate::copies::{Fleet, with};
 use crate::load::{Destination, Shares};
-use crate::pool::Priority;
 use crate::{Coordinator, Located, WorkerNode};
 
 /// A block calls every holder of a partner, so it should be large. This is for a worker with `AMPLE_BYTES` for each thread.

@@ -17,6 +17,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
+use ballpark_scheduler::pool::Priority;
 use ballpark_storage::{
     PartitionId, Position, Rows, Segment, SegmentId, positions, positions_agree, stored_integers,
 };
@@ -29,7 +30,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::copies::with;
 use crate::load::{from_ipc, own_strings, to_ipc};
-use crate::pool::Priority;
 use crate::{Located, WorkerNode};
 
 /// Together, how long a lookup waits for some holder of a partition to answer.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use ballpark_estimate::Width;
 use ballpark_execute::Counts;
 use ballpark_execute::shuffle::Routing;
-use ballpark_plan::{ExactPlan, Input, OnlinePlan};
+use ballpark_plan::{ExactPlan, OnlinePlan};
+use ballpark_sql::Input;
 
 use super::run::Ending;
 use crate::task::Effort;

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use ballpark_catalog::Setting;
 use ballpark_error::{Error, Result};
+use ballpark_scheduler::fairness::Share;
+use ballpark_scheduler::pool::Priority;
 
 use super::Update;
 use super::run::{overdue, until};
 use crate::exact::{Asker, Room};
-use crate::fairness::Share;
-use crate::pool::Priority;
 use crate::{Caller, Coordinator};
 
 impl Coordinator {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballpark_scheduler::pool::Priority;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
@@ -13,7 +14,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use super::registry::Registry;
 use super::{State, Update};
 use crate::Coordinator;
-use crate::pool::Priority;
 
 pub(super) struct Metrics {
     to_usable: Histogram,

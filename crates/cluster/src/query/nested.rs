@@ -15,7 +15,9 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
 use ballpark_exact::checked_rows;
 use ballpark_execute::Contender;
-use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, OnlinePlan, Statement};
+use ballpark_finalize::{Answer, Found};
+use ballpark_plan::{Block, ExactPlan, NestedPlan, OnlinePlan, Statement};
+use ballpark_scheduler::pool::Priority;
 use futures::StreamExt;
 use futures::stream::{FuturesUnordered, select_all};
 use itertools::Itertools;
@@ -32,7 +34,6 @@ use super::route::Route;
 use super::run::{Ending, Run};
 use super::statement::{Query, Reading};
 use super::{QueryRequest, Update};
-use crate::pool::Priority;
 
 /// A block's way to its outer query.
 pub(super) struct Outer {

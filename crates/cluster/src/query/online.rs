@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_execute::{Contender, Extent, Stop, Totals, disagreement};
-use ballpark_plan::{Answer, Asked, OnlinePlan, Source};
+use ballpark_finalize::{Answer, Asked};
+use ballpark_plan::{OnlinePlan, Source};
+use ballpark_scheduler::pool::Priority;
 use ballpark_storage::PartitionId;
 use uuid::Uuid;
 
@@ -24,7 +26,6 @@ use super::run::{Ending, Run};
 use super::steer::{Estimation, Refocus};
 use super::update::Technique;
 use super::waiting::Layouts;
-use crate::pool::Priority;
 use crate::task::{Effort, Harvest, Job, Stage, Supplies};
 
 /// The relative half-width at which an answer is usable.

@@ -18,7 +18,8 @@ use std::iter::successors;
 
 use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
-use ballpark_plan::{Expected, Largest};
+use ballpark_finalize::Largest;
+use ballpark_plan::Expected;
 
 /// Fewer pairs than this, over all partitions, give no interval.
 const LEAST_PAIRS: u32 = 32;

@@ -13,10 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
+use ballpark_scheduler::pool::{Pool, Priority};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-
-use crate::pool::{Pool, Priority};
 
 /// More queries than this are a burst. Analysts who ask as they please seldom have two arriving at once.
 const FEW: usize = 8;

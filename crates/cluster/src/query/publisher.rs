@@ -12,7 +12,8 @@ use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
 use ballpark_exact::bytes_to_send;
-use ballpark_plan::{Answer, Interest};
+use ballpark_finalize::{Answer, Interest};
+use ballpark_scheduler::pool::Priority;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -31,7 +32,6 @@ use super::run::Ending;
 use super::statement::Query;
 use super::steer::Refocus;
 use super::{QueryRequest, State, Unread, Update};
-use crate::pool::Priority;
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
 const BACKLOG: usize = 4;

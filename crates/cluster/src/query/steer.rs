@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_execute::{Partial, Stop, Totals};
-use ballpark_plan::{Answer, Asked, Interest, OnlinePlan};
+use ballpark_finalize::{Answer, Asked, Interest};
+use ballpark_plan::OnlinePlan;
+use ballpark_scheduler::pool::{Pool, Priority};
 use ballpark_transport::{Request, Router};
 use futures::future::{join_all, ready};
 use parking_lot::Mutex;
@@ -17,7 +19,6 @@ use tokio::time::timeout;
 use super::cancel::{PATIENCE, unknown_query};
 use super::run::Run;
 use super::statement::{Query, Reading};
-use crate::pool::{Pool, Priority};
 use crate::{Caller, Coordinator};
 
 pub(super) type SharedInterest = Arc<Mutex<Option<Interest>>>;

@@ -14,13 +14,12 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ballpark_scheduler::fairness::FairQueue;
+use ballpark_scheduler::pool::Priority;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-
-use crate::fairness::FairQueue;
-use crate::pool::Priority;
 
 /// At 512 partitions that is a round for each of 12 queries.
 const URGENT_PARTITIONS: usize = 6144;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Answer, Avoided, Interest, Largest, Source};
+use ballpark_finalize::{Answer, Interest, Largest};
+use ballpark_plan::{Avoided, Source};
 use serde::{Deserialize, Serialize};
 
 use super::Unread;

@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Selected, Selection};
 use ballpark_error::{Error, Result};
+use ballpark_scheduler::pool::Priority;
 use itertools::Itertools;
 use tokio::time::{MissedTickBehavior, interval_at};
 
 use super::online::Online;
 use super::run::Run;
 use super::throttle::Permit;
-use crate::pool::Priority;
 use crate::task::{Fanout, Harvest, Job, Layout, Progress, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
+use ballpark_scheduler::pool::{Pool, Priority};
+use ballpark_scheduler::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,8 +21,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Done, Harvest, Layout, Memory, Reply, Stage, Supply, Task, size};
-use crate::pool::{Pool, Priority};
-use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
 
 /// With more workers than this to talk to, and more partitions, a node delegates.
 const MAX_CHILDREN: usize = 32;

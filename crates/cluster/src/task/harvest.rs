@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use ballpark_error::{Error, Result};
 use ballpark_execute::{Partial, Stop, Totals};
 use ballpark_plan::Recipe;
+use ballpark_scheduler::pool::{Pool, Priority};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -14,7 +15,6 @@ use uuid::Uuid;
 
 use super::shuffle::Findings;
 use super::{Dispatcher, Done, Effort, Job, Output, Stage, size};
-use crate::pool::{Pool, Priority};
 
 /// Every worker gets a copy of a gathered lookup, and indexes it.
 const MAX_GATHERED_BYTES: usize = 512 << 20;

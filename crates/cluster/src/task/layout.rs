@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use ballpark_catalog::{Selected, Snapshot, Stored};
 use ballpark_plan::{OnlinePlan, Recipe, Source};
+use ballpark_scheduler::scatter::Address;
 use ballpark_storage::{PartitionId, SegmentId};
 use itertools::{Itertools, chain};
 use moka::policy::EvictionPolicy;
@@ -23,7 +24,6 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::Job;
 use crate::copies::Whereabouts;
-use crate::scatter::Address;
 
 /// A worker is asked for a partition only if it holds this much of what the best reachable one does.
 /// It fetches the rest.

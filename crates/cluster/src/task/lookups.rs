@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_execute::{Prepared, Program, Segments};
+use ballpark_scheduler::pool::Priority;
 use ballpark_transport::Lease;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
@@ -14,7 +15,6 @@ use tokio::sync::Mutex;
 use uuid::Uuid;
 
 use super::Tasks;
-use crate::pool::Priority;
 
 /// A build outlives its task by this much. A cold worker loses every race against a warm one, and would
 /// stay cold for ever if losing threw its work away. With a lease's term, this is still under two seconds.

@@ -20,6 +20,9 @@ use std::time::Duration;
 use ballpark_estimate::Sampling;
 use ballpark_execute::{Extent, Partial};
 use ballpark_plan::{PilotScan, Recipe, Source};
+use ballpark_scheduler::fairness::Share;
+use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::scatter::Address;
 use ballpark_transport::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,9 +36,6 @@ use self::partitioned::Range;
 use self::shuffle::{Errand, Findings, Traffic};
 pub(crate) use self::worker::thread_time;
 pub use self::worker::{Tasks, routes};
-use crate::fairness::Share;
-use crate::pool::Priority;
-use crate::scatter::Address;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stage {

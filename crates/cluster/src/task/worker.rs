@@ -8,6 +8,8 @@ use std::time::Duration;
 use ballpark_error::{Error, Result};
 use ballpark_execute::{Program, Remembered, Segments, disagreement};
 use ballpark_plan::Source;
+use ballpark_scheduler::pool::Pool;
+use ballpark_scheduler::scatter::Crew;
 use ballpark_storage::Reader;
 use ballpark_transport::{Lease, Peers, Router};
 use moka::policy::EvictionPolicy;
@@ -26,8 +28,6 @@ use super::{
     Task,
 };
 use crate::WorkerNode;
-use crate::pool::Pool;
-use crate::scatter::Crew;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);

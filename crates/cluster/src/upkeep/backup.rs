@@ -130,7 +130,7 @@ impl BackedUpTable {
 /// The views that come to name something closed which they do not lend. A restored view is made of that, and would.
 /// So would one that reads something closed, once it or a view under it is among those whose meaning has `changed`.
 fn unsound_views(snapshot: &Snapshot, mut changed: BTreeSet<String>) -> BTreeSet<&String> {
-    let views = snapshot.views.iter().map(|(name, view)| (name, view, ballpark_plan::names_in(&view.sql)));
+    let views = snapshot.views.iter().map(|(name, view)| (name, view, ballpark_sql::names_in(&view.sql)));
     let (views, mut unsound) = (Vec::from_iter(views), BTreeSet::new());
     let is_closed = |name: &String| {
         (snapshot.tables.contains_key(name) || snapshot.views.contains_key(name))
@@ -200,8 +200,7 @@ fn without_placeholders(snapshot: &Snapshot) -> Snapshot {
 
 /// All that each view names, by itself or through the others.
 fn reached_by(views: &BTreeMap<String, String>) -> Vec<(&String, BTreeSet<String>)> {
-    let named: BTreeMap<_, _> =
-        views.iter().map(|(name, sql)| (name, ballpark_plan::names_in(sql))).collect();
+    let named: BTreeMap<_, _> = views.iter().map(|(name, sql)| (name, ballpark_sql::names_in(sql))).collect();
     let reached = |view| {
         let (mut reached, mut waiting) = (BTreeSet::new(), vec![view]);
         while let Some(next) = waiting.pop() {
@@ -217,7 +216,7 @@ impl Coordinator {
     pub async fn backup(&self, caller: &Caller) -> Result<Backup> {
         self.snapshot_to_read(false).await?;
         let known = self.catalog.known();
-        let changed = self.plan_aside(caller, move || Ok(ballpark_plan::changed_views(&known))).await?;
+        let changed = self.plan_aside(caller, move || Ok(ballpark_sql::changed_views(&known))).await?;
         let backup = self.listed(changed);
         // A version that the catalog loses would make this cluster seem another to the next backup.
         self.offer_to_witnesses(backup.snapshot).await;
@@ -319,7 +318,7 @@ impl Coordinator {
                 continue;
             }
             let sql =
-                format!("{PLACEHOLDER}{}", reached.iter().map(|it| ballpark_plan::quoted(it)).join(", "));
+                format!("{PLACEHOLDER}{}", reached.iter().map(|it| ballpark_sql::quoted(it)).join(", "));
             let (view, or_replace) = (View::new(sql, reached, &now), latest.views.contains_key(name));
             match self.define(Change::CreateView { name: name.clone(), view, or_replace }).await {
                 Err(error) if !error.is_transient() => {

@@ -193,7 +193,7 @@ impl Sandbox {
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
             .thread_name("exact")
-            .thread_stack_size(ballpark_plan::STACK_BYTES)
+            .thread_stack_size(ballpark_sql::STACK_BYTES)
             .enable_time()
             .on_thread_start(move || {
                 shared.present.fetch_add(1, Relaxed);

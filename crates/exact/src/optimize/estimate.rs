@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
-use ballpark_plan::Barrier;
+use ballpark_sql::Barrier;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan};

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ballpark_plan::Outline;
+use ballpark_sql::Outline;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, internal_err};
 use datafusion::config::ConfigOptions;

@@ -53,7 +53,7 @@ pub fn stoppable(plan: LogicalPlan) -> Result<LogicalPlan> {
         let names = NamePreserver::new(&node);
         let in_steps = |expr: Expr| {
             let name = names.save(&expr);
-            Ok(ballpark_plan::in_steps(expr)?.update_data(|expr| name.restore(expr)))
+            Ok(ballpark_sql::in_steps(expr)?.update_data(|expr| name.restore(expr)))
         };
         Ok(Transformed::yes(match node.map_expressions(in_steps)?.data {
             LogicalPlan::Join(join) => LogicalPlan::Join(Join {

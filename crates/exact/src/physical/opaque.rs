@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, MutableArrayData, RecordBatch, RecordBatchOp
 use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use ballpark_memory::{afford, rows_within};
-use ballpark_plan::Barrier;
+use ballpark_sql::Barrier;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};

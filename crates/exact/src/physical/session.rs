@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use ballpark_error::Error;
-use ballpark_plan::with_guards;
+use ballpark_sql::with_guards;
 use bytes::Bytes;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNode;
@@ -150,12 +150,12 @@ impl Setting {
 
     fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
         static SCALARS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
-            let ours = ballpark_plan::scalar_functions().into_iter().chain([while_open()]).map(Arc::new);
+            let ours = ballpark_sql::scalar_functions().into_iter().chain([while_open()]).map(Arc::new);
             SessionStateDefaults::default_scalar_functions().into_iter().chain(ours).collect()
         });
         static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
             let mut all = SessionStateDefaults::default_aggregate_functions();
-            all.extend(ballpark_plan::aggregate_functions().into_iter().map(Arc::new));
+            all.extend(ballpark_sql::aggregate_functions().into_iter().map(Arc::new));
             all.push(Arc::new(CountTexts.into()));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });

@@ -7,7 +7,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
 use ballpark_error::Result;
-use ballpark_plan::Scalar;
+use ballpark_sql::Scalar;
 use ballpark_storage::{Rows, SegmentInfo};
 use serde::{Deserialize, Serialize};
 

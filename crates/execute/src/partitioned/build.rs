@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, UInt32Array};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Scalar, Stop};
+use ballpark_finalize::Stop;
+use ballpark_sql::Scalar;
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

@@ -16,7 +16,7 @@ use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::Stop;
+use ballpark_finalize::Stop;
 use serde::{Deserialize, Serialize};
 
 use self::records::{Layout, Span};

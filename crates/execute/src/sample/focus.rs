@@ -103,7 +103,7 @@ pub struct Focus {
 impl Focus {
     /// The first key that is a stored integer, date or string of the driver, unchanged.
     pub fn of(recipe: &Recipe) -> Option<Self> {
-        let focus = |(key, scalar): (usize, &ballpark_plan::Scalar)| {
+        let focus = |(key, scalar): (usize, &ballpark_sql::Scalar)| {
             let is_text = *scalar.data_type() == DataType::Utf8View;
             let column = stored_column(recipe, &recipe.rows, scalar)?;
             (is_text || is_integer(scalar.data_type())).then_some(Self { key, column, is_text })

@@ -19,7 +19,8 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Class, Sampling};
-use ballpark_plan::{Step, Stop, Units};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Step, Units};
 use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 

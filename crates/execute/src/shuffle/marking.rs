@@ -5,7 +5,8 @@
 
 use ballpark_error::Result;
 use ballpark_estimate::Mark;
-use ballpark_plan::{Polynomial, Scalar, Side};
+use ballpark_plan::{Polynomial, Side};
+use ballpark_sql::Scalar;
 
 use super::{Parcel, Shuffle};
 use crate::fold::{HashFold, Shape};

@@ -9,7 +9,8 @@
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step};
+use ballpark_plan::{JoinKind, Polynomial, Side, Step};
+use ballpark_sql::Scalar;
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 

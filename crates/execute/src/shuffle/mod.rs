@@ -28,7 +28,8 @@ mod send;
 mod sift;
 
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, JoinKind, Lookup, Scalar, Side, Step};
+use ballpark_plan::{Join, JoinKind, Lookup, Side, Step};
+use ballpark_sql::Scalar;
 
 pub use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::fingerprint;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_estimate::{Draw, Mark, Sampling};
 use ballpark_memory::compact;
-use ballpark_plan::{Reach, Scalar, Side, Step, widen};
+use ballpark_plan::{Reach, Side, Step};
+use ballpark_sql::{Scalar, widen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs};
+use ballpark_finalize::{Answer, Asked, Groups, Stop};
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Sampled, Side, Stop};
+use ballpark_plan::{KeyOfAGroup, OnlinePlan, Recipe, Side};
 
 use super::{Counts, Spread, Total, Totals};
 use crate::lineage::multiplying_sides;
@@ -98,7 +99,7 @@ impl Totals {
             let read = TwoSided { margins, fractions, limits, units, blame: Default::default() };
             let fraction = [f64::from(extent.pairs) / f64::from(sampling.pairs()), 1.0];
             let sample = Sample::new(&read, fraction, self.distributions.clone());
-            answer.sampled = Some(Sampled::new(plan, &groups, sample, pairs, stop)?.into());
+            answer.sampled = Some(plan.sampled(&groups, sample, pairs, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
@@ -145,7 +146,7 @@ impl Totals {
         let mut answer = estimate(plan, &groups, &sample, pairs, asked, stop)?;
         if plan.recipe.keeps_replicates {
             let sample = Sample::new(&sample, fractions(None), Vec::new());
-            answer.sampled = Some(Sampled::new(plan, &groups, sample, pairs, stop)?.into());
+            answer.sampled = Some(plan.sampled(&groups, sample, pairs, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         let joined: f64 = Numbers::of(&groups.measures[0])?.floats().iter().sum();

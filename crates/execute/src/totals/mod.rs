@@ -9,7 +9,9 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Histograms, Margins, Moments};
-use ballpark_plan::{Extreme, GROUPS_IN_A_STEP, Groups, Measure, Recipe, Stop};
+use ballpark_finalize::{GROUPS_IN_A_STEP, Groups, Stop};
+use ballpark_plan::{Measure, Recipe};
+use ballpark_sql::Extreme;
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -262,7 +264,7 @@ impl Totals {
     pub(crate) fn read(&self, recipe: &Recipe) -> Result<Groups> {
         let values = |(total, measure): (&Total, &Measure)| match total {
             Total::Sum(sums) => Ok(sums.declared()),
-            Total::Extreme(_) => ballpark_plan::widen(&total.values(self.groups())?, &measure.data_type()),
+            Total::Extreme(_) => ballpark_sql::widen(&total.values(self.groups())?, &measure.data_type()),
         };
         let measures = self.measures.iter().zip(&recipe.measures).map(values).collect::<Result<_>>()?;
         Ok(Groups { keys: self.keys.columns()?, measures })

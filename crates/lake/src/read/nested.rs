@@ -15,7 +15,7 @@ use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use ballpark_error::{Error, Result};
-use ballpark_plan::type_name;
+use ballpark_sql::type_name;
 use ballpark_storage::{convert, disguise_of, stored_type, undictionary, widens};
 
 use super::values;

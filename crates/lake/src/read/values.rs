@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
 use arrow::datatypes::*;
 use ballpark_error::Error;
-use ballpark_plan::type_name;
+use ballpark_sql::type_name;
 
 use crate::UNFORESEEN;
 use crate::reading::{Column, Origin};

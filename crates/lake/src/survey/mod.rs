@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use ballpark_error::{Error, Result};
-use ballpark_plan::type_name;
+use ballpark_sql::type_name;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;

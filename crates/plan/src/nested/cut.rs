@@ -1,25 +1,22 @@
 //! Finds a query's blocks, from the top down, and puts a scan of each one's rows in its place.
 
-use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use ballpark_finalize::{MOST_GROUPS, Part};
+use ballpark_sql::dialect::arithmetic;
+use ballpark_sql::{Obstacle, Planned, Typed, largest_table, obstacle};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, TableReference, plan_err};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource,
+    Aggregate, Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, TableScan,
 };
 use itertools::Itertools;
 
 use super::inline::Deferred;
 use super::{Block, split};
-use crate::dialect::arithmetic;
-use crate::finish::MOST_GROUPS;
-use crate::online::{Obstacle, Planned, obstacle};
-use crate::sql::{Reference, Typed};
-use crate::{ExactPlan, Source};
+use crate::{ExactPlan, Source, paths};
 
 pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
 
@@ -27,40 +24,6 @@ pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estim
 const MOST_BLOCKS: usize = 16;
 /// Of a table that the outer query reads, since the coordinator joins it in every round.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
-
-/// A block or a small part of the outer query, as a table.
-#[derive(Debug)]
-pub struct Part {
-    number: usize,
-    schema: SchemaRef,
-}
-
-impl TableSource for Part {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
-}
-
-impl Part {
-    pub fn of(scan: &TableScan) -> Option<usize> {
-        (scan.source.as_ref() as &dyn Any).downcast_ref().map(|part: &Self| part.number)
-    }
-
-    /// The columns are named by their places, since their own names may be alike but for their tables.
-    pub fn schema(of: &Schema) -> SchemaRef {
-        let field =
-            |(at, field): (usize, &Arc<Field>)| Field::new(format!("#{at}"), field.data_type().clone(), true);
-        Arc::new(Schema::new(of.fields().iter().enumerate().map(field).collect_vec()))
-    }
-
-    fn scan(number: usize, of: &DFSchema) -> Result<LogicalPlan> {
-        let source = Arc::new(Self { number, schema: Self::schema(of.as_arrow()) });
-        let scan =
-            LogicalPlanBuilder::scan(TableReference::partial("block", number.to_string()), source, None)?
-                .build()?;
-        named_as(of, columns(&scan), scan)
-    }
-}
 
 pub fn columns(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
@@ -166,7 +129,7 @@ impl Cutter<'_> {
 
     fn block(&self, logical: &LogicalPlan) -> Planned<Block> {
         let (part, places) = self.query.part(logical.clone())?;
-        let (plan, deferred) = match part.online(self.avoided)? {
+        let (plan, deferred) = match paths::online(&part, self.avoided)? {
             Ok(plan) => (plan, None),
             Err(obstacle) => {
                 Deferred::of(&part, self.avoided)?.map(|(plan, it)| (plan, Some(it))).ok_or(obstacle)?
@@ -211,7 +174,7 @@ impl Cutter<'_> {
     /// Equal blocks are one, so that they are read once and their errors are known to be the same.
     fn scan(&mut self, logical: LogicalPlan, block: Block, is_pooled: bool) -> Result<LogicalPlan> {
         let number = self.blocks.iter().position(|known| known.0 == logical).unwrap_or(self.blocks.len());
-        let scan = Part::scan(number, logical.schema());
+        let scan = scan_of_part(number, logical.schema());
         match self.blocks.get_mut(number) {
             None => self.blocks.push((logical, block, is_pooled)),
             Some((_, known, was_pooled)) => {
@@ -289,17 +252,13 @@ pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPla
         Ok(Transformed::new(LogicalPlan::TableScan(scan), true, TreeNodeRecursion::Jump))
     });
     let outer = outer.data()?;
-    let exact = |part: LogicalPlan| query.part(part)?.0.exact("it reads only small tables");
+    let exact = |part: LogicalPlan| paths::exact(&query.part(part)?.0, "it reads only small tables");
     Ok((outer, parts.into_iter().map(exact).try_collect()?))
 }
 
-pub fn largest_table(plan: &LogicalPlan) -> Result<u64> {
-    let mut rows = 0;
-    plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::TableScan(scan) = node {
-            rows = rows.max(Reference::of(scan).map_or(0, |reference| reference.table.rows()));
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(rows)
+fn scan_of_part(number: usize, of: &DFSchema) -> Result<LogicalPlan> {
+    let source = Arc::new(Part { number, schema: Part::schema(of.as_arrow()) });
+    let scan = LogicalPlanBuilder::scan(TableReference::partial("block", number.to_string()), source, None)?
+        .build()?;
+    named_as(of, columns(&scan), scan)
 }

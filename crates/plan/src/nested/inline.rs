@@ -15,6 +15,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::Error;
+use ballpark_sql::once::{self, Once};
+use ballpark_sql::{Input, Planned, Typed, constants, largest_table};
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, exec_err};
@@ -26,11 +28,9 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::cut::{columns, largest_table, named_as};
-use crate::online::{Decorrelated, Planned, constants, is_float};
-use crate::sql::Typed;
-use crate::sql::once::{self, Once};
-use crate::{ExactPlan, Input, OnlinePlan, Source, Statement};
+use super::cut::{columns, named_as};
+use crate::online::{Decorrelated, is_float};
+use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
 
 /// A list or a CASE travels with every task.
 const MOST_VALUES: usize = 30_000;
@@ -68,15 +68,16 @@ impl Deferred {
         if subqueries.is_empty() || is_shared || largest > largest_table(&example)? {
             return Ok(None);
         }
-        let (plan, mut exact) = (block.part(example)?.0.online(avoided)??, Vec::new());
+        let (plan, mut exact) = (paths::online(&block.part(example)?.0, avoided)??, Vec::new());
         for subquery in subqueries.iter().cloned() {
             let groups = aggregation_of(&subquery).map(|it| LogicalPlan::Aggregate(it.clone()));
             if let Some(groups) = groups.filter(|_| subquery.schema().fields().len() > 1)
-                && block.part(groups)?.0.online(avoided)?.is_ok_and(|it| it.most_values > MOST_VALUES as f64)
+                && paths::online(&block.part(groups)?.0, avoided)?
+                    .is_ok_and(|it| it.most_values > MOST_VALUES as f64)
             {
-                return crate::online::obstacle("its subquery has a value for each of too many keys");
+                return ballpark_sql::obstacle("its subquery has a value for each of too many keys");
             }
-            exact.push(block.part(subquery)?.0.exact("the rest of the query needs its value")?);
+            exact.push(paths::exact(&block.part(subquery)?.0, "the rest of the query needs its value")?);
         }
         let (logical, inputs) = (block.logical.clone(), block.inputs.clone());
         Ok(Some((
@@ -107,12 +108,12 @@ impl Deferred {
             _ => exec_err!("too many rows"),
         });
         if let Ok(written) = written
-            && let Ok(Ok(mut plan)) = block.part(written)?.0.online(avoided)
+            && let Ok(Ok(mut plan)) = paths::online(&block.part(written)?.0, avoided)
         {
             plan.make_a_block(self.is_pooled);
             return Ok(Statement::Online(plan));
         }
-        block.exact("its subquery has too many rows").map(Statement::Exact)
+        paths::exact(&block, "its subquery has too many rows").map(Statement::Exact)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! It is cut into *blocks* and an *outer query*. A block is one aggregation over a graph of joins, and is planned and
 //! read like any query of that shape. The outer query is all that is computed from the blocks' rows: windows, joins,
-//! unions and further aggregates. It is [estimated](crate::finish::outer) from the blocks' samples after every round,
+//! unions and further aggregates. It is [estimated](ballpark_finalize::outer) from the blocks' samples after every round,
 //! and in the end run exactly on their exact rows.
 //!
 //! ```text
@@ -20,16 +20,14 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use ballpark_error::Result;
+use ballpark_finalize::outer::{Context, Outlook};
+use ballpark_finalize::{Answer, Asked, Found, Part};
+use ballpark_sql::{Input, Obstacle, Planned, Typed, obstacle};
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
-pub(crate) use self::cut::{Part, largest_table};
 use self::inline::Deferred;
-pub(crate) use self::split::{grouping_id, sets};
-use crate::finish::outer::{Context, Outlook};
-use crate::online::{Obstacle, Planned, obstacle};
-use crate::sql::Typed;
-use crate::{Answer, Asked, ExactPlan, Input, OnlinePlan, Sampled, Source, Statement};
+use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
 
 #[derive(Clone, Debug)]
 pub struct NestedPlan {
@@ -63,18 +61,11 @@ pub struct Block {
     pub deferred: Option<Deferred>,
 }
 
-/// What is known of a block so far.
-#[derive(Clone, Debug)]
-pub enum Found {
-    Sampled(Arc<Sampled>),
-    Exact(RecordBatch),
-}
-
 /// `flat` is what kept the query from being one block.
 pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<Statement> {
     let exactly = |Obstacle(reason), has_blocks: bool| {
         let wants_a_projection = has_blocks || reason == cut::TOO_MANY_GROUPS;
-        Ok(Statement::Exact(ExactPlan { wants_a_projection, ..query.exact(&reason)? }))
+        Ok(Statement::Exact(ExactPlan { wants_a_projection, ..paths::exact(query, &reason)? }))
     };
     let (cut, mut blocks, first_obstacle) = match cut::blocks(query, avoided) {
         Ok((_, blocks, first)) if blocks.is_empty() => return exactly(first.unwrap_or(flat), false),
@@ -96,7 +87,7 @@ pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<
         }
         Err(obstacle) => return exactly(obstacle, is_plain),
     };
-    let Ok(exact) = cut.exact(&reason) else { return exactly(flat, false) };
+    let Ok(exact) = paths::exact(&cut, &reason) else { return exactly(flat, false) };
     let exact = ExactPlan { schema: query.schema(), ..exact };
     Ok(Statement::Nested(NestedPlan { inputs: query.inputs.clone(), blocks, outer, exact }))
 }
@@ -104,7 +95,7 @@ pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<
 impl Outer {
     /// Unless none of its columns could have an interval.
     fn of(plan: LogicalPlan, tables: Vec<ExactPlan>, blocks: &[Block], query: &Typed) -> Planned<Self> {
-        let unread = |block: &Block| Ok((Found::Sampled(Sampled::unread(&block.plan)?.into()), block.keys()));
+        let unread = |block: &Block| Ok((Found::Sampled(block.plan.unread()?.into()), block.keys()));
         let empty = tables.iter().map(|table| RecordBatch::new_empty(table.schema.clone())).collect();
         let context = Context::new(blocks.iter().map(unread).collect::<Result<_>>()?, empty, 0.95, || Ok(()));
         let outlooks = context.rehearse(&plan)?;

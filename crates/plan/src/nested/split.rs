@@ -13,6 +13,9 @@
 
 use std::sync::Arc;
 
+use ballpark_finalize::outer::grouping_sets::{grouping_id, sets};
+use ballpark_sql::Planned;
+use ballpark_sql::once::unsteady_steps;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count;
@@ -20,14 +23,12 @@ use datafusion::functions_aggregate::sum::sum;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    Aggregate, Expr, GroupingSet, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Union,
-    binary_expr, cast, ident, lit, when,
+    Aggregate, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Union, binary_expr, cast,
+    ident, lit, when,
 };
 use itertools::Itertools;
 
 use super::cut::{columns, named_as};
-use crate::online::{Planned, obstacle};
-use crate::sql::once::unsteady_steps;
 
 const MOST_BRANCHES: usize = 16;
 /// Of the same rows.
@@ -201,27 +202,6 @@ pub fn apart(
     }
     let exprs = all_keys.iter().map(|&at| ident(key(0, at))).chain(values).collect();
     Ok(Some(named_as(&aggregate.schema, exprs, joined.build()?)?))
-}
-
-/// Each as the places of its keys among all.
-pub fn sets(group_by: &[Expr], keys: &[&Expr]) -> Planned<Vec<Vec<usize>>> {
-    let places = |set: &[Expr]| keys.iter().positions(|key| set.contains(key)).collect_vec();
-    Ok(match group_by {
-        [Expr::GroupingSet(GroupingSet::Rollup(all))] => {
-            (0..=all.len()).map(|kept| places(&all[..kept])).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::Cube(all))] if all.len() <= 10 => {
-            all.iter().cloned().powerset().map(|set| places(&set)).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().map(|set| places(set)).collect(),
-        [Expr::GroupingSet(_)] => return obstacle("its CUBE has too many sets"),
-        plain => vec![places(plain)],
-    })
-}
-
-/// It has a bit for each of so many keys, which is set if the key is left out.
-pub fn grouping_id(set: &[usize], keys: usize) -> u64 {
-    (0..keys).fold(0, |id, at| id << 1 | u64::from(!set.contains(&at)))
 }
 
 /// Plans with the same columns as this one, which have each of its rows once between them.

@@ -14,12 +14,13 @@
 use std::cmp::Ordering;
 
 use arrow::datatypes::DataType;
+use ballpark_sql::columns::scale_of;
+use ballpark_sql::dialect::arithmetic;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Case, Expr, Operator};
 
 use super::monotone::stored_integer;
-use super::scope::{Scope, scale_of};
-use crate::dialect::arithmetic;
+use super::scope::Scope;
 
 const MOST_TERMS: usize = 32;
 

@@ -7,6 +7,9 @@
 //! added up. Its mean, or a flag, is at most what *one* of its rows could add if it were that row's own.
 
 use arrow::datatypes::DataType;
+use ballpark_finalize::{Aggregate, Outline};
+use ballpark_sql::dialect::{Kernel, arithmetic};
+use ballpark_sql::{EXACT_SUM, Planned, obstacle, substitute};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -15,13 +18,8 @@ use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
 use super::chain::Chain;
-use super::flatten::{Outline, substitute};
 use super::measures::{Measure, Sums};
 use super::scope::Scope;
-use super::{Planned, obstacle};
-use crate::EXACT_SUM;
-use crate::dialect::{Kernel, arithmetic};
-use crate::finish::Aggregate;
 
 /// The inner aggregation. The query's own groups and aggregates read the columns of its outline.
 #[derive(Clone, Default)]

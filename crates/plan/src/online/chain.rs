@@ -5,17 +5,18 @@
 //! Otherwise it is a lookup, and `source` says where its right side comes from.
 
 use arrow::datatypes::DataType;
+use ballpark_sql::columns::Inputs;
+use ballpark_sql::{NESTED, Planned, obstacle};
 use ballpark_storage::positions_agree;
 use datafusion::logical_expr::{Expr, cast};
 
-use super::flatten::{Attached, Block, NESTED, equality};
+use super::flatten::{Attached, Block, equality};
 use super::fold::Fold;
 use super::ranges::expected_rows;
-use super::scope::{Inputs, Scope};
+use super::scope::Scope;
 use super::sizes::{are_unique_in, as_key, keys_of, largest, partners, satellites_of, sieves};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::summary::Summary;
-use super::{Planned, obstacle};
 use crate::{JoinKind, KeyOfAGroup, Source};
 
 #[derive(Clone)]

@@ -14,16 +14,17 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use ballpark_estimate::{Addend, Class, Ends, Limits};
+use ballpark_sql::Planned;
+use ballpark_sql::columns::facts::Facts;
+use ballpark_sql::columns::{Inputs, is_strict};
 use ballpark_storage::Span;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
-use super::Planned;
 use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
-use super::facts::Facts;
 use super::measures::{Measure, Sums};
-use super::scope::{Inputs, Scope, is_strict};
+use super::scope::Scope;
 use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
 
 /// Outliers are left to sampling as long as all that are so left widen a sum's range by no more than this.

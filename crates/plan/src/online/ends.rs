@@ -10,13 +10,14 @@ use std::f64::consts::PI;
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::LongestText;
 use ballpark_estimate::Ends;
+use ballpark_sql::columns::{branches, is_strict, scale_of};
+use ballpark_sql::dialect::{Kernel, arithmetic};
 use ballpark_storage::Span;
 use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
-use super::scope::{Scope, branches, is_strict, scale_of};
+use super::scope::Scope;
 use super::zeros::{is_a_floor, outcome_at_zero};
-use crate::dialect::{Kernel, arithmetic};
 
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.

@@ -4,18 +4,20 @@
 //! subqueries and CTEs that only filter, compute and join are the same as a flat query from here on.
 
 use arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use ballpark_finalize::Outline;
+use ballpark_sql::columns::{Inputs, is_strict};
+use ballpark_sql::{Input, NESTED, Planned, obstacle, reason_against, substitute};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr, cast,
+    BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, cast,
 };
 use itertools::Itertools;
 
 use super::by_key::{ByKey, is_grouped};
-use super::scope::{Inputs, Scope, is_strict};
-use super::{Planned, obstacle, regression};
-use crate::{Input, JoinKind};
+use super::regression;
+use super::scope::Scope;
+use crate::JoinKind;
 
 #[derive(Clone)]
 pub struct Query {
@@ -43,25 +45,6 @@ pub struct Attached {
     pub block: Block,
     pub on: Vec<Expr>,
     pub summary: Option<ByKey>,
-}
-
-/// What is done with the groups. Its expressions read `keys` and `aggregates`.
-#[derive(Clone, Default)]
-pub struct Outline {
-    pub keys: Vec<Expr>,
-    pub aggregates: Vec<Expr>,
-    pub having: Vec<Expr>,
-    pub order: Vec<SortExpr>,
-    pub skip: usize,
-    pub fetch: Option<usize>,
-    pub outputs: Vec<Expr>,
-}
-
-impl Outline {
-    /// The columns that its expressions read.
-    pub fn layout(&self) -> Vec<Expr> {
-        [self.keys.as_slice(), &self.aggregates].concat()
-    }
 }
 
 impl Block {
@@ -274,72 +257,4 @@ impl Flattener<'_> {
         }
         Ok(Query { block, groups, aggregates, outline, by_key, has_regression })
     }
-}
-
-pub const NESTED: &str =
-    "it joins rows to the groups of a subquery, and a sample of sums is not a sample of rows";
-pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
-
-pub fn reason_against(plan: &LogicalPlan) -> &'static str {
-    match plan {
-        LogicalPlan::Aggregate(_) => NESTED,
-        LogicalPlan::Window(_) => "it uses a window function",
-        LogicalPlan::Distinct(_) => "it uses DISTINCT or UNION, and no sample tells which values it missed",
-        LogicalPlan::RecursiveQuery(_) => "it is recursive",
-        LogicalPlan::Union(_) => "it uses UNION",
-        LogicalPlan::Extension(_) => "it uses one part twice, which must have the same rows both times",
-        LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => "it has a LIMIT inside a subquery",
-        LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => "some of its rows come from no table",
-        _ => SUBQUERY,
-    }
-}
-
-/// The columns of a SELECT with no FROM, such as a CTE of parameters.
-pub fn constants(plan: &LogicalPlan) -> Option<Vec<Expr>> {
-    match plan {
-        LogicalPlan::EmptyRelation(one) if one.produce_one_row && one.schema.fields().is_empty() => {
-            Some(Vec::new())
-        }
-        LogicalPlan::SubqueryAlias(alias) => constants(&alias.input),
-        LogicalPlan::Projection(projection) => {
-            let columns = constants(&projection.input)?;
-            projection
-                .expr
-                .iter()
-                .map(|expr| substitute(expr, projection.input.schema(), &columns).ok())
-                .collect()
-        }
-        _ => None,
-    }
-}
-
-/// Replaces each column of `schema` by what it holds.
-pub fn substitute(expr: &Expr, schema: &DFSchema, columns: &[Expr]) -> Planned<Expr> {
-    // The walks that follow recurse.
-    const MOST_NODES: usize = 500;
-    let rewritten = expr.clone().transform_up(|node| match node {
-        Expr::Column(column) => Ok(Transformed::yes(columns[schema.index_of_column(&column)?].clone())),
-        Expr::ScalarSubquery(ref value) if let Some(mut values) = constants(&value.subquery) => {
-            Ok(Transformed::yes(values.swap_remove(0)))
-        }
-        Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
-        other => Ok(Transformed::no(other)),
-    });
-    let rewritten = rewritten.data()?;
-    let (mut nodes, mut reason) = (0, None);
-    rewritten.apply(|node| {
-        nodes += usize::from(node.as_literal().is_none());
-        reason = match node {
-            Expr::ScalarSubquery(_) => {
-                Some("it uses the value of a subquery, which only all the data can give")
-            }
-            Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => Some(SUBQUERY),
-            Expr::OuterReferenceColumn(..) => Some(SUBQUERY),
-            Expr::GroupingSet(_) => Some("it uses ROLLUP, CUBE or GROUPING SETS"),
-            _ if node.is_volatile_node() => Some("it calls a function that gives a new value each time"),
-            _ => (nodes > MOST_NODES).then_some("one of its expressions is too large"),
-        };
-        Ok(if reason.is_some() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    reason.map_or(Ok(rewritten), obstacle)
 }

@@ -8,17 +8,18 @@
 //! A fold is right whatever its keys turn out to be. It is tried on a copy, and kept if few keys are expected.
 
 use arrow::datatypes::DataType;
+use ballpark_sql::columns::Inputs;
+use ballpark_sql::{EXACT_SUM, Planned};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
-use super::Planned;
 use super::algebra::{Factor, Terms};
 use super::chain::{Chain, Link, Shape, is_unique_in};
 use super::measures::{Measure, Sums};
 use super::ranges::{distinct, selectivity};
-use super::scope::{Inputs, Scope};
-use crate::{EXACT_SUM, JoinKind, Reach, Source};
+use super::scope::Scope;
+use crate::{JoinKind, Reach, Source};
 
 /// Each key and sum comes after the column that holds it from then on.
 #[derive(Clone)]
@@ -161,7 +162,10 @@ impl Fold {
             let column = known.unwrap_or_else(|| {
                 let column = match part {
                     Expr::Column(_) => part.clone(),
-                    _ => scope.define(part.to_string(), scope.type_of(&part), self.side),
+                    _ => {
+                        let data_type = scope.type_of(&part);
+                        scope.define(part.to_string(), data_type, self.side)
+                    }
                 };
                 self.keys.push((column.clone(), part));
                 column

@@ -1,6 +1,8 @@
 //! From names to column numbers. Each step yields only the columns that a later one reads.
 
 use arrow::datatypes::DataType;
+use ballpark_sql::dialect::ordered;
+use ballpark_sql::{Input, Planned, Scalar, in_turn, obstacle};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, cast, col, lit, when};
 use itertools::Itertools;
@@ -13,12 +15,8 @@ use super::measures::{self, Sums};
 use super::scope::Scope;
 use super::source::is_worth_seeking;
 use super::summary::Summary;
-use super::{Planned, obstacle};
-use crate::dialect::ordered;
-use crate::guards::in_turn;
 use crate::{
-    Distribution, Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source,
-    Step, Term,
+    Distribution, Filter, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Source, Step, Term,
 };
 
 /// The most rows that a lookup may be expected to bring to every worker.
@@ -115,10 +113,10 @@ impl Lowering<'_> {
                     Measure::Sum(self.polynomial(terms, layout)?)
                 }
                 measures::Measure::Min(value) => {
-                    Measure::Min(self.scope.bind(&ordered(value.clone(), self.scope), layout)?)
+                    Measure::Min(self.scope.bind(&ordered(value.clone(), &self.scope.columns), layout)?)
                 }
                 measures::Measure::Max(value) => {
-                    Measure::Max(self.scope.bind(&ordered(value.clone(), self.scope), layout)?)
+                    Measure::Max(self.scope.bind(&ordered(value.clone(), &self.scope.columns), layout)?)
                 }
             });
         }

@@ -6,6 +6,9 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
+use ballpark_finalize::Aggregate;
+use ballpark_sql::columns::{branches, scale_of};
+use ballpark_sql::{Obstacle, Planned, obstacle};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
@@ -15,9 +18,7 @@ use super::chain::Chain;
 use super::ends::{Spans, Summed, ends_of};
 use super::monotone::Monotone;
 use super::ranges::distinct;
-use super::scope::{Scope, branches, scale_of};
-use super::{Obstacle, Planned, obstacle};
-use crate::finish::Aggregate;
+use super::scope::Scope;
 
 const MANY_GROUPS: f64 = 100e3;
 

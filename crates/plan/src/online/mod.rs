@@ -17,14 +17,12 @@
 //! Any step may meet an [`Obstacle`]. That is never an error: the query then runs exactly, and says why.
 
 mod algebra;
-mod bulks;
 mod by_key;
 mod chain;
 mod design;
 mod domain;
 mod ends;
 mod explain;
-mod facts;
 mod flatten;
 mod fold;
 mod lower;
@@ -45,58 +43,24 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use arrow::error::ArrowError;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
+use ballpark_finalize::{Finish, Unmatched};
+use ballpark_sql::{Input, Planned, Reference, obstacle};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
-use crate::finish::Unmatched;
-use crate::sql::Reference;
-use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
+use crate::{Expected, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
-pub use domain::Domain;
-pub use facts::stored_range;
 use flatten::Query;
-pub use flatten::{Outline, SUBQUERY, constants, reason_against, substitute};
 use pilot::{Measured, Origin};
 pub use pilot::{Observation, Pilot, PilotScan};
 use projection::Substitution;
 pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
-pub use scope::Scope;
-pub use sizes::repeats_as;
+use scope::Scope;
 pub use summary::{Decorrelated, is_float};
-
-/// Why a query cannot be estimated, as a clause.
-#[derive(Clone)]
-pub struct Obstacle(pub String);
-
-pub type Planned<T> = Result<T, Obstacle>;
-
-pub fn obstacle<T>(reason: impl Into<String>) -> Planned<T> {
-    Err(Obstacle(reason.into()))
-}
-
-impl From<Error> for Obstacle {
-    fn from(error: Error) -> Self {
-        Self(format!("one of its expressions cannot be sampled ({error})"))
-    }
-}
-
-impl From<ArrowError> for Obstacle {
-    fn from(error: ArrowError) -> Self {
-        Error::from(error).into()
-    }
-}
-
-impl From<DataFusionError> for Obstacle {
-    fn from(error: DataFusionError) -> Self {
-        Error::from(error).into()
-    }
-}
 
 /// With the plan comes the reason why its exact answer takes a second pass, if it does.
 pub fn plan(
@@ -145,7 +109,7 @@ fn plan_knowing(
         let Query { mut block, groups, .. } = as_written;
         scope.measured.clear();
         ranges::narrow(&mut block, &mut scope);
-        plan.domains = groups.iter().map(|key| Domain::of(key, &scope)).collect();
+        plan.domains = groups.iter().map(|key| domain::of(key, &scope)).collect();
         let by_values = plan.domains.iter().map(|it| it.map_or(f64::INFINITY, |it| it.size().max(1.0)));
         let keyed = scope.facts_of(groups.iter().fold(0, |inputs, key| inputs | scope.inputs_of(key)));
         let by_rows = keyed.map(|facts| facts.table_rows().max(1.0) + f64::from(facts.optional));
@@ -186,7 +150,7 @@ fn laid_out(
             .is_some_and(|(input, _)| !scope.facts(input).optional),
         KeyOfAGroup::Filtered => true,
     });
-    let domains = query.groups.iter().map(|key| Domain::of(key, &scope)).collect();
+    let domains = query.groups.iter().map(|key| domain::of(key, &scope)).collect();
     let most_values =
         query.groups.iter().map(|key| measures::expected_values(key, &scope)).fold(1.0, f64::max);
     let (mut sums, over_keys, aggregates) = match query.by_key {
@@ -238,7 +202,7 @@ fn laid_out(
         finish,
         recipe,
         explanation,
-        segments: scope.into_segments(),
+        segments: scope.columns.into_segments(),
         limits: design.limits,
         schema,
         second_pass: None,

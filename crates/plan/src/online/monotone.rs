@@ -4,12 +4,13 @@
 //! turned into a range of the column by bisection, which cannot disagree with it at the edges.
 
 use arrow::datatypes::{DataType, TimeUnit};
+use ballpark_sql::columns::facts::Range;
+use ballpark_sql::columns::scale_of;
+use ballpark_sql::dialect::{DAY, Period, TIMESTAMP, arithmetic};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
 
-use super::facts::Range;
-use super::scope::{Scope, scale_of};
-use crate::dialect::{DAY, Period, TIMESTAMP, arithmetic};
+use super::scope::Scope;
 
 pub struct Monotone {
     pub input: usize,

@@ -16,18 +16,19 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use ballpark_catalog::{Projection, Selected, Selection, Snapshot};
+use ballpark_sql::columns::facts::Range;
+use ballpark_sql::{Input, Planned};
 use ballpark_storage::PartitionId;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::facts::Range;
 use super::flatten::{Block, equality};
 use super::lower::scan;
 use super::monotone::Monotone;
+use super::plan_knowing;
 use super::scope::Scope;
-use super::{Planned, plan_knowing};
-use crate::{Input, OnlinePlan, Source, Step};
+use crate::{OnlinePlan, Source, Step};
 
 /// No plan for fewer rows than this is bad enough to pay for a round trip.
 const LEAST_ROWS: f64 = 200e3;

@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use ballpark_catalog::{Stored, Table};
+use ballpark_sql::columns::facts::{EVERYTHING, Range, intersect};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::facts::{EVERYTHING, Range, intersect};
 use super::flatten::{Block, equality};
 use super::monotone::{Monotone, stored_integer};
 use super::pilot;
@@ -36,7 +36,7 @@ pub fn segments_of(table: &Arc<Table>, filters: &[Expr]) -> datafusion::error::R
         });
         state(0, renamed.data()?, &mut scope);
     }
-    Ok(scope.into_segments()[0].iter().cloned().collect())
+    Ok(scope.columns.into_segments()[0].iter().cloned().collect())
 }
 
 fn distribute(block: &mut Block, scope: &mut Scope) {

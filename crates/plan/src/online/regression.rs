@@ -4,6 +4,7 @@
 //! so the exact answer takes a second pass.
 
 use arrow::datatypes::DataType;
+use ballpark_sql::dialect::Kernel;
 use datafusion::functions::math::expr_fn::sqrt;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
@@ -13,7 +14,6 @@ use datafusion::logical_expr::{Expr, cast, lit};
 
 use super::ends::{Spans, ends_of};
 use super::scope::Scope;
-use crate::dialect::Kernel;
 
 /// `column` gives a column of this type for each sum that is needed. `None` if `call` is none of these aggregates.
 pub fn expand(

@@ -1,5 +1,9 @@
 //! Flattens the part of a plan below its aggregation: scans, filters and joins.
 
+use ballpark_sql::columns::{Inputs, is_strict};
+use ballpark_sql::{
+    NESTED, Planned, Reference, SUBQUERY, constants, null_keys, obstacle, reason_against, substitute,
+};
 use datafusion::common::NullEquality;
 use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -8,13 +12,8 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::by_key::is_grouped;
-use super::flatten::{
-    Attached, Block, Flattener, NESTED, SUBQUERY, constants, equality, reason_against, substitute,
-};
-use super::scope::{Inputs, is_strict};
-use super::{Planned, obstacle};
+use super::flatten::{Attached, Block, Flattener, equality};
 use crate::JoinKind;
-use crate::sql::{Reference, null_keys};
 
 /// Some rows, and what each of their columns holds.
 type Rows = (Block, Vec<Expr>);
@@ -74,7 +73,7 @@ impl Flattener<'_> {
             if !self.scope.may_be_null(a) || !self.scope.may_be_null(b) {
                 return Some(vec![a.clone().eq(b.clone())]);
             }
-            null_keys::equalities(a, b, self.scope)
+            null_keys::equalities(a, b, &self.scope.columns)
         };
         split_conjunction_owned(predicate)
             .into_iter()

@@ -1,18 +1,18 @@
 //! How many rows a join is likely to give, which decides the order of a chain.
 
-use arrow::datatypes::DataType;
 use ballpark_catalog::{Nulls, Repeats};
-use datafusion::logical_expr::{Case, Cast, Expr, Operator};
+use ballpark_sql::columns::Inputs;
+use ballpark_sql::repeats_as;
+use datafusion::logical_expr::Expr;
 
 use itertools::Itertools;
 
 use super::chain::is_unique_in;
 use super::flatten::{Attached, Block, equality};
 use super::ranges::{distinct, expected_rows};
-use super::scope::{Inputs, Scope};
+use super::scope::Scope;
 use super::source::{CACHED_ROWS, GATHERED_ROWS, TRIFLING_ROWS};
 use crate::JoinKind;
-use crate::dialect::arithmetic;
 
 /// Several keys are taken to be unique if they have so many values for each row.
 const VALUES_TO_SPARE: f64 = 4.0;
@@ -20,8 +20,6 @@ const VALUES_TO_SPARE: f64 = 4.0;
 const SELECTIVE: f64 = 0.5;
 /// A fold by a column with fewer values than this leaves few rows of a hot key.
 const FEW_VALUES: f64 = 1000.0;
-/// These give few values the same result, if they have only one argument.
-const KEEP_APART: [&str; 6] = ["abs", "lower", "upper", "btrim", "ltrim", "rtrim"];
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(
@@ -168,41 +166,6 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
         && (keys.iter().any(|(ours, _)| is_unique_in(input, ours, scope))
             || keys.iter().any(has_many_values)
             || !keys.is_empty() && !is_aligned())
-}
-
-/// The column whose values a key keeps apart, or nearly so, and which it therefore repeats no more than. With it comes whether
-/// the key gives that column's NULLs a value.
-pub fn repeats_as(key: &Expr) -> Option<(&Expr, bool)> {
-    let is_constant = |it: &Expr| !it.any_column_refs();
-    if let Some((a, op, b)) = arithmetic(key) {
-        let (value, constant) = if is_constant(b) { (a, b) } else { (b, a) };
-        let factor = || constant.as_literal()?.cast_to(&DataType::Float64).ok();
-        let keeps_apart = match op {
-            Operator::Plus | Operator::Minus => is_constant(constant),
-            Operator::Multiply => factor().is_some_and(|it| it != 0.0.into()),
-            _ => false,
-        };
-        return repeats_as(value).filter(|_| keeps_apart);
-    }
-    match key {
-        Expr::Column(_) => Some((key, false)),
-        Expr::Cast(it) if matches!(it.field.data_type(), DataType::Date32 | DataType::Boolean) => None,
-        Expr::Cast(Cast { expr: value, .. }) | Expr::Negative(value) => repeats_as(value),
-        Expr::ScalarFunction(call) => match &call.args[..] {
-            [value] if KEEP_APART.contains(&call.name()) => repeats_as(value),
-            [value, other] if call.name() == "nullif" && is_constant(other) => repeats_as(value),
-            _ => None,
-        },
-        // A COALESCE.
-        Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) })
-            if let [(test, value)] = &when_then_expr[..]
-                && matches!(&**test, Expr::IsNotNull(it) if it == value)
-                && is_constant(other) =>
-        {
-            Some((repeats_as(value)?.0, true))
-        }
-        _ => None,
-    }
 }
 
 /// Whether its tables are few enough rows to be looked up, and its own joins read nothing else.

@@ -5,14 +5,16 @@
 //! of the right side will do, and so one such join may be shuffled instead.
 
 use arrow::datatypes::DataType;
+use ballpark_sql::Scalar;
+use ballpark_sql::columns::Inputs;
 use ballpark_storage::positions_agree;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, cast, lit};
 
 use super::chain::{Chain, Link, Shape};
-use super::scope::{Inputs, Scope};
-use crate::{DIRECTORY_SPARSEST, JoinKind, Scalar, Source, Step};
+use super::scope::Scope;
+use crate::{DIRECTORY_SPARSEST, JoinKind, Source, Step};
 
 /// The most that each worker keeps of one table, across queries.
 pub const CACHED_ROWS: f64 = 8e6;

@@ -5,6 +5,8 @@
 //! sum is bounded as in [`super::by_key`].
 
 use arrow::datatypes::DataType;
+use ballpark_finalize::Outline;
+use ballpark_sql::{EXACT_SUM, NESTED, Planned, obstacle, substitute};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -18,12 +20,11 @@ use itertools::Itertools;
 use super::algebra::{Factor, Terms};
 use super::by_key::{ByKey, from_sums, is_a_sum};
 use super::chain::Chain;
-use super::flatten::{Attached, Block, Flattener, NESTED, Outline, Query, substitute};
+use super::flatten::{Attached, Block, Flattener, Query};
 use super::measures::{Measure, Sums};
 use super::ranges::distinct;
 use super::scope::Scope;
-use super::{Planned, obstacle};
-use crate::{EXACT_SUM, JoinKind, finish};
+use crate::JoinKind;
 
 /// Fewer keys are too few to sample, and their groups are better estimated as a block.
 pub const LEAST_KEYS: f64 = 30e3;
@@ -52,7 +53,8 @@ impl Flattener<'_> {
         let (schema, mut columns) = (self.scope.schema_of(&outline.layout())?, Vec::new());
         for (call, column) in aggregates.iter().zip(&outline.aggregates) {
             let name = Expr::AggregateFunction(call.clone()).human_display().to_string();
-            columns.push(self.scope.define(name, self.scope.type_of(column), block.inputs()));
+            let data_type = self.scope.type_of(column);
+            columns.push(self.scope.define(name, data_type, block.inputs()));
         }
         let layout = [groups.as_slice(), &columns].concat();
         let renamed = |exprs: &[Expr]| exprs.iter().map(|it| substitute(it, &schema, &layout)).try_collect();
@@ -131,7 +133,7 @@ pub fn sums(
     (groups, calls): (&[Expr], &[AggregateFunction]),
     chain: &Chain,
     scope: &Scope,
-) -> Planned<(Sums, Vec<finish::Aggregate>)> {
+) -> Planned<(Sums, Vec<ballpark_finalize::Aggregate>)> {
     let arguments = calls.iter().flat_map(|call| &call.params.args).flat_map(Expr::column_refs).collect_vec();
     let is_summed = |summary: &&Summary| {
         summary.of.outline.aggregates.iter().filter_map(Expr::try_as_col).any(|it| arguments.contains(&it))

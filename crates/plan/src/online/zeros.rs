@@ -1,12 +1,12 @@
 //! What a test says of the rows in which some value is zero. If it turns them away, the value is a safe divisor.
 
 use ballpark_estimate::Ends;
+use ballpark_finalize::holds;
+use ballpark_sql::dialect::arithmetic;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::scope::Scope;
-use crate::dialect::arithmetic;
-use crate::finish::holds;
 
 const ZERO: Ends = (0.0, 0.0);
 

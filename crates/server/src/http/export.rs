@@ -110,7 +110,7 @@ pub async fn export(
         Export::Table(view)
             if gateway.coordinator.snapshot_to_read(false).await?.views.contains_key(&view) =>
         {
-            format!("SELECT * FROM {}", ballpark_plan::quoted(&view))
+            format!("SELECT * FROM {}", ballpark_sql::quoted(&view))
         }
         Export::Table(table) => {
             let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;

@@ -24,7 +24,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_cluster::Interruptible;
 use ballpark_error::{Error, Result};
-use ballpark_plan::afford_tokens;
+use ballpark_sql::afford_tokens;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};

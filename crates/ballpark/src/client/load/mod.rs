@@ -12,7 +12,7 @@ use arrow_schema::SchemaRef;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
-use ballpark_plan::{quoted, type_name};
+use ballpark_sql::{quoted, type_name};
 use tokio::task::spawn_blocking;
 
 pub use self::sync::{SyncOptions, sync};

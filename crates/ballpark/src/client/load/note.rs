@@ -12,7 +12,7 @@ use ballpark_catalog::{Provenance, staging_name};
 use ballpark_cluster::Replacing;
 use ballpark_error::Result;
 use ballpark_lake::File;
-use ballpark_plan::quoted;
+use ballpark_sql::quoted;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 

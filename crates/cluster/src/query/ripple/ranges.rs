@@ -5,12 +5,13 @@ use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Routing, Survey};
 use ballpark_plan::Side::Left;
-use ballpark_plan::{Reach, Scalar, Step};
+use ballpark_plan::{Reach, Step};
+use ballpark_scheduler::scatter::Address;
+use ballpark_sql::Scalar;
 use itertools::Itertools;
 
 use crate::query::online::Online;
 use crate::query::update::Technique;
-use crate::scatter::Address;
 use crate::task::Job;
 use crate::task::shuffle::{Duty, Errand};
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 use ballpark_error::{Error, Result};
 use ballpark_execute::partitioned::{Owners, Partners, Probe};
 use ballpark_execute::{Prepared, Program};
+use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::scatter::Address;
 use ballpark_transport::Lease;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,8 +23,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Answer, Ask, Range, answer};
 use crate::WorkerNode;
-use crate::pool::Priority;
-use crate::scatter::Address;
 use crate::task::fanout::send;
 use crate::task::{Effort, Job, Layout, Output, Stage, Supplies, Task, size};
 

@@ -17,13 +17,13 @@ mod owner;
 mod single_flight;
 
 use ballpark_execute::partitioned::{Partners, Probe};
+use ballpark_scheduler::pool::Priority;
 use ballpark_transport::Request;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::client::Client;
 pub(super) use self::owner::{Ranges, answer, index};
 use super::Effort;
-use crate::pool::Priority;
 
 /// One range of a lookup.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use ballpark_error::{Error, Result};
 use ballpark_execute::partitioned::RangeIndex;
 use ballpark_execute::{Program, Segments, Stop};
 use ballpark_plan::Source;
+use ballpark_scheduler::pool::Pool;
 use ballpark_transport::Lease;
 use bytes::Bytes;
 use itertools::Itertools;
@@ -20,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 use super::single_flight::SingleFlight;
 use super::{Answer, Ask, Range};
 use crate::WorkerNode;
-use crate::pool::Pool;
 use crate::task::worker::thread_time;
 use crate::task::{Done, Effort, Fanout, Harvest, Job, Layout, Output, Progress, Stage, Supplies};
 

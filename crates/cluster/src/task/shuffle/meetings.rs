@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
+use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::scatter::{Address, Event, Scatter, TASK_COST, Work};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::{Duty, Errand};
-use crate::pool::Priority;
-use crate::scatter::{Address, Event, Scatter, TASK_COST, Work};
 use crate::task::fanout::send;
 use crate::task::{Dispatcher, Done, Harvest, Job, Layout, Output, Stage, Supplies, Task};
 

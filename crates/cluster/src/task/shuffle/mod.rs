@@ -31,6 +31,8 @@ use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, KeySample, Routing, Shuffle, Survey, Verdicts};
 use ballpark_execute::{Basis, Counts, Program, Segments};
 use ballpark_plan::{Recipe, Side};
+use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::scatter::Address;
 use ballpark_transport::Lease;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,8 +46,6 @@ pub(super) use self::shelf::Shelf;
 use super::worker::thread_time;
 use super::{Effort, Output};
 use crate::WorkerNode;
-use crate::pool::Priority;
-use crate::scatter::Address;
 
 /// A job of a shuffled join.
 #[derive(Clone, Serialize, Deserialize)]

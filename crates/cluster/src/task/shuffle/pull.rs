@@ -7,6 +7,7 @@ use std::time::Duration;
 use ballpark_error::Result;
 use ballpark_execute::shuffle::Parcel;
 use ballpark_plan::Side;
+use ballpark_scheduler::scatter::Address;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
@@ -14,7 +15,6 @@ use super::sender::{Form, Page, Pull};
 use super::shelf::Label;
 use super::{Meeting, Traffic, Workplace};
 use crate::copies::blocking;
-use crate::scatter::Address;
 use crate::task::{Effort, size};
 
 pub(super) const SENDERS_AT_ONCE: usize = 32;

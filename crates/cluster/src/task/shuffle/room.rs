@@ -20,10 +20,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use ballpark_error::{Error, Result};
 use ballpark_exact::TOO_LARGE_TO_SPILL;
 use ballpark_execute::shuffle::Parcel;
+use ballpark_scheduler::pool::Priority;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::pool::Priority;
 
 const SHELVES: f64 = 0.1;
 const DESKS: f64 = 0.2;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
+use ballpark_scheduler::pool::Priority;
 
 use ballpark_execute::shuffle::{KeyFilter, Parcel, Sent, Shuffle};
 use ballpark_plan::Side;
@@ -14,7 +15,6 @@ use uuid::Uuid;
 use super::shelf::{Label, Topic};
 use super::{Findings, Receipt, Sending, Traffic, Workplace};
 use crate::WorkerNode;
-use crate::pool::Priority;
 use crate::task::Effort;
 use crate::task::worker::thread_time;
 

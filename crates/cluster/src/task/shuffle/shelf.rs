@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use ballpark_execute::shuffle::{KeyFilter, Parcel, Partners};
 use ballpark_plan::Side;
+use ballpark_scheduler::scatter::Address;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::room::{Claim, Room};
-use crate::scatter::Address;
 
 /// Names some parcels. Whichever worker makes them, they hold the same rows that have a partner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use ballpark_catalog::{Definition, Projection, Snapshot, Table};
+use ballpark_sql::Input;
+use ballpark_sql::columns::Inputs;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 
 use super::edges::{Edge, Needs, blocks, edges};
-use crate::Input;
 use crate::online::flatten::Block;
-use crate::online::scope::{Inputs, Scope};
+use crate::online::scope::Scope;
 
 /// Each is planned in full.
 const MOST_ALTERNATIVES: usize = 12;

@@ -7,17 +7,18 @@ use std::cmp::Reverse;
 
 use arrow::datatypes::DataType;
 use ballpark_catalog::{Prejoin, ProjectionDefinition, SourceColumn};
+use ballpark_sql::columns::Inputs;
+use ballpark_sql::{Input, Planned, obstacle, substitute};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
 use super::edges::{Edge, Needs, blocks, edges};
-use crate::Input;
 use crate::online::by_key::grouping_of;
-use crate::online::flatten::{Block, Flattener, equality, substitute};
-use crate::online::scope::{Inputs, Scope};
+use crate::online::flatten::{Block, Flattener, equality};
+use crate::online::ranges;
+use crate::online::scope::Scope;
 use crate::online::summary::LEAST_KEYS;
-use crate::online::{Planned, obstacle, ranges};
 
 /// A smaller table is soon read, however it is laid out.
 const LEAST_ROWS: u64 = 1_000_000;

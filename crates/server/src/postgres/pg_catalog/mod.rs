@@ -126,8 +126,8 @@ async fn ask(sql: String, relations: Arc<[Relation]>, caller: Caller) -> Result<
     }
     let mut session = context(&relations, &caller).await?.state();
     // Its numbers are those of any other query: none wraps round or is cut short.
-    session.register_expr_planner(Arc::new(ballpark_plan::Dialect))?;
-    let plan = ballpark_plan::adapt(session.create_logical_plan(&plain).await?)?;
+    session.register_expr_planner(Arc::new(ballpark_sql::Dialect))?;
+    let plan = ballpark_sql::adapt(session.create_logical_plan(&plain).await?)?;
     let mut rows = execute_here(&session, session.optimize(&plan)?).await?;
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
@@ -175,7 +175,7 @@ impl Visitor for Depth {
 
 /// Only a query is let through: DataFusion's other statements read and write files.
 fn parse(sql: &str) -> Result<Query> {
-    match ballpark_plan::as_written(sql)? {
+    match ballpark_sql::as_written(sql)? {
         Statement::Query(query) => Ok(*query),
         _ => Err(Error::user("unsupported", "the PostgreSQL catalog can only be read")),
     }

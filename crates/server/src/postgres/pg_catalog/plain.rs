@@ -89,7 +89,7 @@ pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
 
 /// The query as text that means the same. Left to itself, sqlparser prints `- -1` as a comment.
 pub fn printed(mut query: Query) -> String {
-    ballpark_plan::make_printable(&mut query);
+    ballpark_sql::make_printable(&mut query);
     let _ = ast::visit_expressions_mut(&mut query, |expr| {
         if let Expr::UnaryOp { expr: inner, .. } = expr
             && matches!(**inner, Expr::UnaryOp { .. })

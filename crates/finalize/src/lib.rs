@@ -1,0 +1,471 @@
+//! From the totals of each group to the rows of an answer.
+//!
+//! HAVING, ORDER BY and LIMIT are applied in the same way to estimates as to exact totals, so until the end
+//! they are provisional. Intervals cost far more than values, and are worked out only for the groups that are
+//! returned, and for the largest, which decide whether the answer is usable.
+
+mod aggregate;
+mod certain;
+mod delta;
+mod domain;
+mod formula;
+mod identity;
+mod interest;
+mod luck;
+mod order;
+pub mod outer;
+mod outline;
+mod sampled;
+mod unmatched;
+mod view;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, new_null_array};
+use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions, cast};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
+use ballpark_error::Result;
+use ballpark_estimate::{Estimator, Width};
+use ballpark_sql::columns::Columns;
+use ballpark_sql::dialect::comparable;
+use ballpark_sql::{Planned, Scalar, in_turn, obstacle, widen};
+use datafusion::logical_expr::utils::conjunction;
+use itertools::Itertools;
+
+pub use aggregate::Aggregate;
+use delta::Cell;
+pub use domain::Domain;
+use formula::Formula;
+pub use formula::holds;
+pub use interest::{Interest, Largest};
+use luck::{Criterion, Threshold};
+pub use outer::part::{Found, Part};
+pub use outline::Outline;
+pub use sampled::MOST_GROUPS;
+pub use sampled::Sampled;
+pub use sampled::Shape;
+pub use unmatched::Unmatched;
+use view::View;
+
+const MOST_CONTENDERS: usize = 64;
+/// So many groups are merged, evaluated or sorted between two chances to stop.
+pub const GROUPS_IN_A_STEP: usize = 64 << 10;
+
+/// Called between the steps of long work. It fails once the work is no longer wanted.
+pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
+
+/// What an estimate is to show.
+#[derive(Clone, Debug)]
+pub struct Asked {
+    pub confidence: f64,
+    pub max_rows: usize,
+    pub largest: Largest,
+    /// Takes the place of the largest groups.
+    pub interest: Option<Interest>,
+}
+
+/// What the committed rounds have found, one element for each group.
+#[derive(Clone, Debug)]
+pub struct Groups {
+    pub keys: Vec<ArrayRef>,
+    /// Totals so far, each of its measure's type.
+    pub measures: Vec<ArrayRef>,
+}
+
+impl Groups {
+    /// The measures as floats.
+    fn counted(&self) -> Result<Vec<Float64Array>> {
+        let floats = |totals| Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone());
+        self.measures.iter().map(|totals| floats(totals.as_ref())).collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// Estimated columns are `Float64`.
+    pub rows: RecordBatch,
+    /// For each column; present for those that are estimated.
+    pub bounds: Vec<Option<Bounds>>,
+    /// The worst relative half-width among the largest groups. `None` while one of them has no interval.
+    pub error: Option<Width>,
+    /// How many rows there would be without `max_rows`.
+    pub groups: usize,
+    /// The groups that `error` is about, by index.
+    pub deciding: Vec<u32>,
+    /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
+    /// Empty if they are too many to tell apart.
+    pub contenders: Vec<(u32, Option<Width>)>,
+    /// All the groups, for an outer query to go on from, if the recipe keeps replicates.
+    pub sampled: Option<Arc<Sampled>>,
+    /// Whether some rows have no bounds because their keys do not tell them from the groups that may take their places.
+    pub is_ambiguous: bool,
+}
+
+/// NULL means unbounded.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub low: Float64Array,
+    pub high: Float64Array,
+}
+
+impl Answer {
+    pub fn exact(rows: RecordBatch) -> Self {
+        Self {
+            bounds: vec![None; rows.num_columns()],
+            error: Some(Width::default()),
+            groups: rows.num_rows(),
+            deciding: Vec::new(),
+            contenders: Vec::new(),
+            sampled: None,
+            is_ambiguous: false,
+            rows,
+        }
+    }
+}
+
+/// Its scalars number the keys, then the aggregates.
+#[derive(Clone, Debug)]
+pub struct Finish {
+    keys: usize,
+    aggregates: Vec<(Aggregate, DataType)>,
+    having: Option<Scalar>,
+    order: Vec<(Scalar, SortOptions)>,
+    /// What HAVING picks by, and what the order does, if that is estimated.
+    thresholds: Vec<Threshold>,
+    ranking: Vec<Criterion>,
+    skip: usize,
+    fetch: Option<usize>,
+    outputs: Vec<Output>,
+    schema: SchemaRef,
+    /// Present if a left join is sampled as an inner one.
+    pub unmatched: Option<Unmatched>,
+}
+
+#[derive(Clone, Debug)]
+enum Output {
+    /// Of the keys alone.
+    Certain(Scalar),
+    Smooth(Scalar, Formula),
+    /// Of the aggregates, but in a way that no interval can be carried through.
+    Rough(Scalar),
+}
+
+impl Output {
+    fn scalar(&self) -> &Scalar {
+        let (Self::Certain(scalar) | Self::Smooth(scalar, _) | Self::Rough(scalar)) = self;
+        scalar
+    }
+}
+
+impl Finish {
+    pub fn new(
+        outline: &Outline,
+        aggregates: Vec<Aggregate>,
+        scope: &Columns,
+        schema: SchemaRef,
+    ) -> Planned<Self> {
+        let layout = outline.layout();
+        let mut outputs = Vec::new();
+        for (expr, field) in outline.outputs.iter().zip(schema.fields()) {
+            let scalar = scope.bind(expr, &layout)?;
+            outputs.push(if scalar.columns().iter().all(|&at| at < outline.keys.len()) {
+                Output::Certain(scalar)
+            } else if !scalar.data_type().is_numeric() {
+                return obstacle(format!(
+                    "its column {} depends on aggregates but is not a number",
+                    field.name()
+                ));
+            } else if let Some(formula) = Formula::of(expr, outline, &aggregates, scope) {
+                Output::Smooth(scalar, formula)
+            } else {
+                Output::Rough(scalar)
+            });
+        }
+        if outputs.iter().all(|output| matches!(output, Output::Certain(_))) {
+            return obstacle("it only lists groups, and no sample tells which groups it missed");
+        }
+        let order = outline.order.iter().map(|by| {
+            Ok((
+                scope.bind(&comparable(by.expr.clone(), scope), &layout)?,
+                SortOptions { descending: !by.asc, nulls_first: by.nulls_first },
+            ))
+        });
+        Ok(Self {
+            keys: outline.keys.len(),
+            thresholds: Threshold::all(outline, &aggregates, scope),
+            ranking: Criterion::of_order(outline, &aggregates, scope),
+            aggregates: aggregates
+                .into_iter()
+                .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))
+                .collect(),
+            having: conjunction(outline.having.clone())
+                .map(|it| scope.bind(&in_turn(it), &layout))
+                .transpose()?,
+            order: order.collect::<Planned<_>>()?,
+            skip: outline.skip,
+            fetch: outline.fetch,
+            outputs,
+            schema,
+            unmatched: None,
+        })
+    }
+
+    /// Why the totals cannot give the exact answer, if they cannot.
+    pub fn needs_second_pass(&self) -> Option<&'static str> {
+        self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
+    }
+
+    /// For each column of the answer, whether it is estimated until the end.
+    pub fn estimated_columns(&self) -> Vec<bool> {
+        self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
+    }
+
+    pub fn exact(&self, groups: &Groups, stop: Stop) -> Result<Answer> {
+        let groups = self.at_least_one(groups);
+        let view = View { finish: self, groups: &groups, estimator: None, counted: &[], stop };
+        let mut rows = self.passing(&view)?;
+        if self.order.is_empty() {
+            // As in the estimates, so that a table that is being watched does not jump at the end.
+            let sizes = cast(&groups.measures[0], &DataType::Float64)?;
+            rows =
+                view.largest(&rows, |group| sizes.as_primitive::<Float64Type>().value(group), usize::MAX)?;
+        }
+        let rows = self.ordered(&view, rows, self.fetch)?;
+        let columns = self
+            .outputs
+            .iter()
+            .zip(self.schema.fields())
+            .map(|(output, field)| widen(&view.evaluate(output.scalar(), &rows)?, field.data_type()));
+        Ok(Answer::exact(RecordBatch::try_new(self.schema.clone(), columns.try_collect()?)?))
+    }
+
+    pub fn estimate(
+        &self,
+        groups: &Groups,
+        estimator: &dyn Estimator,
+        asked: &Asked,
+        stop: Stop,
+    ) -> Result<Answer> {
+        let counted = groups.counted()?;
+        let view = View { finish: self, groups, estimator: Some(estimator), counted: &counted, stop };
+        let is_provisional =
+            self.having.as_ref().is_some_and(|it| it.columns().iter().any(|&at| at >= self.keys));
+        match self.estimate_of(self.passing(&view)?, view, estimator, asked) {
+            // The group whose key failed may pass HAVING only by its estimate. If it passes in the end, the query fails then.
+            Err(error) if is_provisional && error.is_of_a_value() => {
+                self.estimate_of(Vec::new(), view, estimator, asked)
+            }
+            answer => answer,
+        }
+    }
+
+    fn estimate_of(
+        &self,
+        passing: Vec<u32>,
+        view: View,
+        estimator: &dyn Estimator,
+        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
+    ) -> Result<Answer> {
+        let returned = self.returned(&view, estimator, passing.clone())?;
+        let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
+        let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));
+        let wanted = largest.count();
+        let (mut shown, mut largest) = self.choose(&view, estimator, &returned, max_rows, wanted)?;
+        let sizes = largest.iter().map(|&group| estimator.total(group as usize, 0));
+        // An analyst who names her groups wants none for their size, but all that have those values.
+        let by_size = met.as_ref().map_or(wanted, |met| if met.is_one_for_each { 0 } else { usize::MAX });
+        let has_all =
+            is_known && !self.may_lack_an_empty_group(&view, &returned, (by_size, sizes.take(by_size)))?;
+        let unnamed = shown.len();
+        let rivals = match met {
+            None => rivals(&view, estimator, &largest, confidence)?,
+            Some(met) => {
+                largest = view.largest(&met.groups, |group| estimator.total(group, 0), MOST_CONTENDERS)?;
+                shown.extend(largest.iter().filter(|group| !shown.contains(group)).collect_vec());
+                is_known.then(Vec::new)
+            }
+        };
+        let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
+        let mut confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
+        if unnamed < shown.len() {
+            // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway.
+            let anyway = &shown[..unnamed];
+            let theirs = luck::confidences(&view, estimator, anyway, (anyway, &passing), confidence)?;
+            for (confidence, group) in confidences[shown.len()..].iter_mut().zip(&largest) {
+                *confidence = anyway.iter().position(|it| it == group).map_or(*confidence, |at| theirs[at]);
+            }
+            confidences[..unnamed].copy_from_slice(&theirs);
+        }
+
+        let ambiguous = {
+            let is_doubted = confidences.iter().map(|it| identity::is_doubted(it.of_means, confidence));
+            self.ambiguous(&view, (&rows, is_doubted.collect()), &passing, count)?
+        };
+        let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
+        let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
+        for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
+            let mut cells: Vec<Cell> = match output {
+                Output::Certain(scalar) => {
+                    fields.push(field.as_ref().clone());
+                    columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
+                    bounds.push(None);
+                    continue;
+                }
+                Output::Smooth(_, formula) => view.cells(formula, estimator, &rows, &confidences)?,
+                Output::Rough(scalar) => view
+                    .floats(scalar, &rows)?
+                    .iter()
+                    .map(|value| Cell { value, ..Cell::default() })
+                    .collect(),
+            };
+            for (cell, _) in cells.iter_mut().zip(&ambiguous).filter(|it| *it.1) {
+                *cell = Cell { value: cell.value, ..Cell::default() };
+            }
+            let (cells, deciding) = cells.split_at(shown.len());
+            for (error, cell) in errors.iter_mut().zip(deciding) {
+                *error = worse(*error, cell.relative_half_width());
+            }
+            let column = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
+            fields.push(Field::new(field.name(), DataType::Float64, true));
+            columns.push(Arc::new(column(|cell| cell.value)));
+            bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
+        }
+        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| has_all);
+        let contenders =
+            rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        let is_ambiguous = ambiguous[..shown.len()].contains(&true);
+        Ok(Answer {
+            rows,
+            bounds,
+            error,
+            groups: count,
+            deciding: largest,
+            contenders,
+            sampled: None,
+            is_ambiguous,
+        })
+    }
+
+    /// For each of `rows`, whether it may be taken for another group. So many of those that are `passing` are `returned`.
+    fn ambiguous(
+        &self,
+        view: &View,
+        (rows, is_doubted): (&[u32], Vec<bool>),
+        passing: &[u32],
+        returned: usize,
+    ) -> Result<Vec<bool>> {
+        let is_contest = !self.order.is_empty() && (self.skip > 0 || self.fetch == Some(returned));
+        let may_go = is_doubted.into_iter().map(|it| is_contest || it && self.having.is_some()).collect_vec();
+        if self.keys == 0 || !may_go.contains(&true) {
+            return Ok(vec![false; rows.len()]);
+        }
+        let all = Vec::from_iter(0..view.groups.measures[0].len() as u32);
+        let shown = |groups: &[u32]| -> Result<Vec<ArrayRef>> {
+            let keys = self.outputs.iter().filter(|output| matches!(output, Output::Certain(_)));
+            let keys = keys.map(Output::scalar).filter(|key| !key.columns().is_empty());
+            keys.map(|key| view.evaluate(key, groups)).collect()
+        };
+        // A key's expression may fail for a group that is not returned, and so is no reason for the query to.
+        let candidates =
+            shown(&identity::some_of(if is_contest { passing } else { &all })).unwrap_or_default();
+        identity::ambiguous((&shown(rows)?, may_go), &candidates, returned)
+    }
+
+    /// Those of `rows` that OFFSET and LIMIT leave.
+    fn returned(&self, view: &View, estimator: &dyn Estimator, rows: Vec<u32>) -> Result<Vec<u32>> {
+        match (self.is_cut(), self.order.is_empty()) {
+            (false, _) => Ok(rows),
+            (true, false) => self.ordered(view, rows, self.fetch),
+            (true, true) => {
+                let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
+                let largest = view.largest(&rows, |group| estimator.total(group, 0), wanted)?;
+                Ok(largest.into_iter().skip(self.skip).collect())
+            }
+        }
+    }
+
+    fn is_cut(&self) -> bool {
+        self.fetch.is_some() || self.skip > 0
+    }
+
+    /// Which of the returned `rows` to show, and so many of the largest of them all.
+    fn choose(
+        &self,
+        view: &View,
+        estimator: &dyn Estimator,
+        rows: &[u32],
+        max_rows: usize,
+        largest: usize,
+    ) -> Result<(Vec<u32>, Vec<u32>)> {
+        let size = |group| estimator.total(group, 0);
+        let mut by_size =
+            view.largest(rows, size, if self.order.is_empty() { max_rows.max(largest) } else { largest })?;
+        let mut shown = match (self.order.is_empty(), self.is_cut()) {
+            (true, _) => by_size.clone(),
+            (false, true) => rows.to_vec(),
+            (false, false) => self.ordered(view, rows.to_vec(), Some(max_rows))?,
+        };
+        shown.truncate(max_rows);
+        by_size.truncate(largest);
+        Ok((shown, by_size))
+    }
+
+    /// With no GROUP BY there is one group, even if no row has reached it.
+    fn at_least_one(&self, groups: &Groups) -> Groups {
+        if self.keys > 0 || !groups.measures[0].is_empty() {
+            return groups.clone();
+        }
+        let nothing = groups.measures.iter().map(|totals| new_null_array(totals.data_type(), 1));
+        Groups { keys: Vec::new(), measures: nothing.collect() }
+    }
+
+    fn passing(&self, view: &View) -> Result<Vec<u32>> {
+        let all: Vec<u32> = (0..view.groups.measures[0].len() as u32).collect();
+        let Some(having) = &self.having else { return Ok(all) };
+        let passed = widen(&view.evaluate(having, &all)?, &DataType::Boolean)?;
+        Ok(passed.as_boolean().iter().positions(|passed| passed == Some(true)).map(|at| at as u32).collect())
+    }
+
+    /// `rows` in order, from the OFFSET on, and no more than `most`.
+    fn ordered(&self, view: &View, mut rows: Vec<u32>, most: Option<usize>) -> Result<Vec<u32>> {
+        let end = most.map_or(rows.len(), |most| most.saturating_add(self.skip).min(rows.len()));
+        if !self.order.is_empty() && end > 0 {
+            let by = self.order.iter().map(|(scalar, options)| {
+                view.evaluate(scalar, &rows).map(|values| SortColumn { values, options: Some(*options) })
+            });
+            let by = LexicographicalComparator::try_new(&by.collect::<Result<Vec<_>>>()?)?;
+            let places = order::first((0..rows.len()).collect(), end, |&a, &b| by.compare(a, b), view.stop)?;
+            rows = places.into_iter().map(|at| rows[at]).collect();
+        }
+        Ok(rows.into_iter().take(end).skip(self.skip).collect())
+    }
+}
+
+fn worse(a: Option<Width>, b: Option<Width>) -> Option<Width> {
+    Some(a?.zip(b?, f64::max))
+}
+
+/// The other groups that may be as large as the least of `deciding`, unless there are too many. They only steer what
+/// is read next, so the variance alone judges them.
+fn rivals(
+    view: &View,
+    estimator: &dyn Estimator,
+    deciding: &[u32],
+    confidence: f64,
+) -> Result<Option<Vec<u32>>> {
+    let mut count = vec![0.0; view.groups.measures.len()];
+    count[0] = 1.0;
+    let size = |group: u32| {
+        let rows = estimator.total(group as usize, 0);
+        (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.measured))
+    };
+    let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
+    let mut rivals =
+        view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1)?;
+    rivals.retain(|&group| {
+        let (rows, own_doubt) = size(group);
+        rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
+    });
+    Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= MOST_CONTENDERS))
+}

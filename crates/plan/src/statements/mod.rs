@@ -1,0 +1,120 @@
+//! From text to a [`Statement`].
+//!
+//! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
+//! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
+
+mod definitions;
+mod projection;
+mod write;
+
+use ballpark_catalog::{Definition, Snapshot, Table};
+use ballpark_error::{Error, Result};
+use ballpark_sql::{Typed, barrier, parse, quoted, table_name};
+use datafusion::sql::sqlparser::ast::{self, ObjectType};
+
+use crate::{ExactPlan, Source, Statement, nested, paths};
+pub use projection::{spelled, wishes};
+pub use write::{condition, stored_type_named, with_units};
+
+/// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
+pub fn check_limits(sql: &str) -> Result<()> {
+    parse::parse(sql).map(drop)
+}
+
+pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    plan_avoiding(&Avoided::default(), sql, snapshot)
+}
+
+/// What a plan is to do without.
+#[derive(Clone, Default)]
+pub struct Avoided {
+    /// A join's right side comes from one of these only where no other will do, whatever the sizes.
+    pub sources: Vec<Source>,
+    pub estimates: bool,
+}
+
+pub fn plan_avoiding(avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    match projection::plan(sql, snapshot) {
+        Some(write) => Ok(Statement::Write(write?.into())),
+        None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided),
+    }
+}
+
+/// The exact-only plan of a query that has an online one too.
+pub fn plan_exactly(sql: &str, snapshot: &Snapshot, reason: &str) -> Result<ExactPlan> {
+    paths::exact(&typed(sql, snapshot)?, reason)
+}
+
+/// For a query that has failed on a value: a plan that may never come to that row, if it has one.
+pub fn plan_cautiously(sql: &str, snapshot: &Snapshot) -> Result<Option<ExactPlan>> {
+    paths::cautious(&typed(sql, snapshot)?)
+}
+
+fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
+    let mut statement = parse::parse(sql)?;
+    while let ast::Statement::Explain { statement: inner, .. } = statement {
+        statement = *inner;
+    }
+    let ast::Statement::Query(query) = statement else { return Err(Error::bug("only a query has a plan")) };
+    Typed::new(query, sql, snapshot)
+}
+
+fn plan_query(query: &Typed, avoided: &[Source]) -> Result<Statement> {
+    if barrier::is_in(&query.logical) {
+        return paths::exact(query, barrier::REASON).map(Statement::Exact);
+    }
+    match paths::online(query, avoided)? {
+        Ok(plan) => Ok(Statement::Online(plan)),
+        Err(obstacle) => nested::plan(query, avoided, obstacle),
+    }
+}
+
+fn plan_statement(
+    statement: ast::Statement,
+    sql: &str,
+    snapshot: &Snapshot,
+    avoided: &Avoided,
+) -> Result<Statement> {
+    match statement {
+        ast::Statement::Query(query) if avoided.estimates => {
+            paths::exact(&Typed::new(query, sql, snapshot)?, "none were asked for").map(Statement::Exact)
+        }
+        ast::Statement::Query(query) => plan_query(&Typed::new(query, sql, snapshot)?, &avoided.sources),
+        ast::Statement::Explain { analyze, statement, .. }
+            if matches!(*statement, ast::Statement::Query(_)) =>
+        {
+            let planned = plan_statement(*statement, sql, snapshot, avoided)?;
+            match planned {
+                _ if analyze => Ok(Statement::ExplainAnalyze(Box::new(planned))),
+                Statement::Online(plan) if !plan.pilot.scans.is_empty() => {
+                    Ok(Statement::ExplainPiloted(plan.into()))
+                }
+                _ => definitions::lines("plan", planned.explain()),
+            }
+        }
+        ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
+        ast::Statement::CreateTable(create) => definitions::create_table(&create, snapshot),
+        ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
+            Ok(Statement::DropTable { name: definitions::target(&names[0], snapshot)?, if_exists })
+        }
+        ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
+        ast::Statement::ShowViews { .. } => definitions::show_views(snapshot),
+        ast::Statement::ExplainTable { table_name: name, .. } => {
+            let name = table_name(&name)?;
+            snapshot.require_read(&name)?;
+            if !snapshot.views.contains_key(&name) {
+                return definitions::describe(snapshot.table(&name)?);
+            }
+            let schema = plan_exactly(&format!("SELECT * FROM {}", quoted(&name)), snapshot, "")?.schema;
+            definitions::describe(&Table::new(
+                0,
+                Definition { name, schema, shard_key: None, time_column: None },
+            ))
+        }
+        _ => Err(Error::user(
+            "unsupported",
+            "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER and DROP (one at a time), SHOW \
+             TABLES, SHOW VIEWS, SHOW PROJECTIONS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
+        )),
+    }
+}

@@ -1,0 +1,118 @@
+//! Expressions over one row of one table.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use ballpark_catalog::{Definition, Snapshot, Table};
+use ballpark_error::{Error, Result};
+use ballpark_sql::dialect::{mend_floats, quicken};
+use ballpark_sql::{Scalar, in_turn, parse};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, cast, lit};
+use itertools::Itertools;
+
+use super::typed;
+use crate::Statement;
+
+/// A condition on rows with these columns. It is never NULL.
+pub fn condition(sql: &str, schema: SchemaRef) -> Result<Scalar> {
+    let table = Table::new(
+        0,
+        Definition { name: "t".into(), schema: schema.clone(), shard_key: None, time_column: None },
+    );
+    let snapshot = Snapshot { tables: [("t", Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
+    bind_condition(&expressions(&[sql.into()], "t", &snapshot)?[0], &schema)
+}
+
+/// The stored type that SQL calls by this name. JSON is text.
+pub fn stored_type_named(name: &str) -> Result<DataType> {
+    let name = if name.eq_ignore_ascii_case("json") { "VARCHAR" } else { name };
+    match crate::plan(&format!("CREATE TABLE t (c {name})"), &Snapshot::default()) {
+        Ok(Statement::CreateTable { schema, .. }) => Ok(schema.field(0).data_type().clone()),
+        _ => {
+            let types = "BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(12,2), DATE, TIMESTAMP, VARCHAR or JSON";
+            Err(Error::user("bad_request", format!("{name} is not a type such as {types}")))
+        }
+    }
+}
+
+/// Typed and simplified together, so that `now()` is one constant in all of them. Their columns have no qualifier.
+pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> Result<Vec<Expr>> {
+    let items = texts.iter().enumerate().map(|(at, text)| format!("({text}\n) AS value_{at}")).join(", ");
+    let sql = format!("SELECT {items} FROM {from}");
+    let refusal = || {
+        let advice = "look the values up first, and list them";
+        Error::user(
+            "unsupported",
+            format!("this may use only one row's columns, and no subquery or aggregate; {advice}"),
+        )
+    };
+    let LogicalPlan::Projection(projection) = typed(parse::parse(&sql)?, snapshot)?.simplified()? else {
+        return Err(refusal());
+    };
+    let scan = match projection.input.as_ref() {
+        LogicalPlan::SubqueryAlias(named) => named.input.as_ref(),
+        other => other,
+    };
+    let has_subquery = |expr: &Expr| {
+        let is_one = |node: &Expr| {
+            Ok(matches!(
+                node,
+                Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_)
+            ))
+        };
+        expr.exists(is_one).unwrap_or(true)
+    };
+    if matches!(scan, LogicalPlan::Projection(ahead) if ahead.expr.iter().any(Expr::is_volatile)) {
+        let message =
+            "here a random value under BETWEEN, IN or COALESCE would be drawn twice; store it first";
+        return Err(Error::user("unsupported", message));
+    }
+    if !matches!(scan, LogicalPlan::TableScan(_))
+        || projection.expr.len() != texts.len()
+        || projection.expr.iter().any(has_subquery)
+    {
+        return Err(refusal());
+    }
+    let unqualified = |node| match node {
+        Expr::Column(column) => Ok(Transformed::yes(Expr::Column(Column::from_name(column.name)))),
+        other => Ok(Transformed::no(other)),
+    };
+    projection.expr.into_iter().map(|expr| Ok(expr.unalias().transform(unqualified).data()?)).collect()
+}
+
+pub(super) fn bind(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
+    let field = |column: &Column| {
+        let at = schema.index_of(&column.name)?;
+        Ok((at, column.name.clone(), schema.field(at).data_type().clone()))
+    };
+    let fields: Vec<_> = expr.column_refs().into_iter().map(field).collect::<Result<_>>()?;
+    let columns = DFSchema::try_from(schema.clone())?;
+    Scalar::computed(&mend_floats(quicken(expr.clone(), &columns)?, &columns)?, fields)
+}
+
+pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
+    if !matches!(expr.get_type(&DFSchema::try_from(schema.clone())?)?, DataType::Boolean | DataType::Null) {
+        return Err(Error::user("bad_sql", "the condition must be true or false, as in amount > 0"));
+    }
+    // It is evaluated once to find the segments, and again to rewrite them, or on each attempt at a load.
+    if expr.is_volatile() {
+        return Err(Error::user(
+            "unsupported",
+            "the condition calls a function that gives a new value each time",
+        ));
+    }
+    // As in a SELECT, each condition is asked only of the rows that have passed those before it.
+    let mut tests = split_conjunction(expr)
+        .into_iter()
+        .map(|it| cast(in_turn(it.clone()), DataType::Boolean))
+        .collect_vec();
+    let last = tests.pop().unwrap_or_default().is_true();
+    if tests.is_empty() {
+        return bind(&last, schema);
+    }
+    let guards = tests.into_iter().map(|test| (test.is_not_true().into(), lit(false).into())).collect();
+    bind(&Expr::Case(Case::new(None, guards, Some(last.into()))), schema)
+}

@@ -1,0 +1,69 @@
+//! From the text of a query to a typed logical plan.
+//!
+//! 1. [`parse`] has the text parsed, within limits, and refuses what Ballpark does not run.
+//! 2. [`Typed`] has DataFusion resolve its names against a snapshot, opening [`views`] as it goes.
+//! 3. [`dialect`] gives its numbers and functions DuckDB's meaning.
+//! 4. [`columns`] says what the stored statistics prove of an expression, and binds it as a [`Scalar`].
+//!
+//! Nothing here reads a row, talks to a node, or decides how a query is sampled.
+
+mod ahead;
+pub mod barrier;
+mod bulk;
+pub mod capitals;
+mod clauses;
+pub mod columns;
+mod correlated;
+pub mod dialect;
+mod duplicates;
+mod errors;
+mod fields;
+mod filters;
+mod grammar;
+mod grouping;
+mod guards;
+mod input;
+pub mod library;
+mod limits;
+mod lookalikes;
+mod meaning;
+mod names;
+pub mod null_keys;
+mod obstacle;
+pub mod once;
+mod order;
+pub mod parse;
+mod query;
+mod recursion;
+mod repeats;
+mod rules;
+mod scalar;
+mod scopes;
+pub mod shorthand;
+mod sieves;
+mod simplify;
+mod stars;
+mod substitute;
+mod times;
+mod unions;
+mod unknowns;
+mod unsupported;
+mod using;
+pub mod views;
+
+pub use barrier::Barrier;
+pub use capitals::require_same_relation;
+pub use dialect::{Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
+pub use guards::{in_turn, with_guards};
+pub use input::{Edition, Input, Reference, largest_table};
+pub use limits::{STACK_BYTES, afford_tokens};
+pub use names::{name_in_sql, normalize, quoted, table_name, type_name};
+pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
+pub use once::Once;
+pub use order::Outline;
+pub use parse::{as_written, make_printable};
+pub use query::{Typed, hugeints};
+pub use repeats::repeats_as;
+pub use scalar::{Scalar, widen};
+pub use substitute::{constants, substitute};
+pub use views::{changed_views, may_name, names_in, require_writable};

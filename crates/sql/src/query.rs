@@ -1,0 +1,189 @@
+//! A SELECT, through DataFusion's planner and on to one of the two paths.
+//!
+//! DataFusion's parts are used directly, without a session: a session takes longer to build than a query
+//! takes to plan. The online path runs only the few of its rules that it needs.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use ballpark_catalog::Snapshot;
+use ballpark_error::Result;
+use chrono::{DateTime, Utc};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::{not_impl_err, plan_err};
+use datafusion::error::Result as Planned;
+use datafusion::logical_expr::{Distinct, LogicalPlan};
+use datafusion::optimizer::{Optimizer, OptimizerContext};
+use datafusion::sql::sqlparser::ast;
+
+use super::library::{LIBRARY, Names};
+use super::sieves::{Moved, is_risked_for_estimates};
+use super::{
+    ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
+};
+use crate::{Input, Reference, dialect};
+
+/// A query whose names and types are settled, ready for either path.
+pub struct Typed<'a> {
+    pub sql: &'a str,
+    pub snapshot: &'a Snapshot,
+    pub logical: LogicalPlan,
+    pub inputs: Vec<Input>,
+    /// What `now()` is, on both paths.
+    pub began: DateTime<Utc>,
+}
+
+impl<'a> Typed<'a> {
+    pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &'a Snapshot) -> Result<Self> {
+        let numbered = analyze(query, snapshot).and_then(once::mark).and_then(number_inputs);
+        let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
+        Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
+    }
+
+    pub fn simplified(&self) -> Result<LogicalPlan> {
+        self.optimized(&LIBRARY.online_rules, 1)
+    }
+
+    /// Optimised for the exact-only path.
+    pub fn fully_optimized(&self) -> Result<LogicalPlan> {
+        self.optimized(&LIBRARY.all_rules, 3)
+    }
+
+    /// With no subquery that could fail asked before the joins of its FROM. `None` if none would be.
+    pub fn cautiously_optimized(&self) -> Result<Option<LogicalPlan>> {
+        let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
+        let differs = once::has(&logical, is_risked_for_estimates) || logical != self.fully_optimized()?;
+        Ok(differs.then_some(logical))
+    }
+
+    /// Applies the rewrites that must come after the optimiser.
+    pub fn runnable(&self, optimized: LogicalPlan) -> Result<LogicalPlan> {
+        order::require_kept(&self.logical, &optimized)?;
+        dialect::keep_signs_of_keys(optimized)
+            .and_then(duplicates::drop_in_subqueries)
+            .and_then(dialect::mend_floats_in)
+            .and_then(ahead::sort_keys)
+            .map_err(|error| errors::of_planner(error, self.sql))
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        result_schema(&self.logical)
+    }
+
+    /// Another plan over the same inputs.
+    pub fn with(&self, logical: LogicalPlan) -> Self {
+        Self { logical, inputs: self.inputs.clone(), ..*self }
+    }
+
+    /// A part of the query as a query of its own. With it comes the place of each of its inputs among ours.
+    pub fn part(&self, logical: LogicalPlan) -> Result<(Self, Vec<usize>)> {
+        let mut places = Vec::new();
+        let renumbered = logical.transform_down_with_subqueries(|mut node| {
+            let LogicalPlan::TableScan(scan) = &mut node else { return Ok(Transformed::no(node)) };
+            if let Some(Reference { input, table }) = Reference::of(scan) {
+                places.push(*input);
+                scan.source = Arc::new(Reference { input: places.len() - 1, table: table.clone() });
+            }
+            Ok(Transformed::yes(node))
+        });
+        let (logical, inputs) =
+            (renumbered.data()?, places.iter().map(|&at| self.inputs[at].clone()).collect());
+        Ok((Self { logical, inputs, ..*self }, places))
+    }
+
+    /// With its joins and subqueries in the form that an outer query's estimates are made from.
+    pub fn outer(&self) -> Result<LogicalPlan> {
+        self.with(once::unmark(self.logical.clone())?).optimized(&LIBRARY.all_rules, 3)
+    }
+
+    fn optimized(&self, rules: &Optimizer, passes: u8) -> Result<LogicalPlan> {
+        let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone())
+            .with_max_passes(passes)
+            .with_query_execution_start_time(self.began);
+        barrier::apart(self.logical.clone(), &|part| rules.optimize(part, &context, |_, _| ()))
+            .map_err(|error| errors::of_planner(error, self.sql))
+    }
+}
+
+/// Whether DuckDB would give each column of the answer as a HUGEINT.
+pub fn hugeints(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<bool>> {
+    Ok(dialect::hugeints(as_written(query, snapshot)?)?)
+}
+
+fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
+    let plan = Names::new(Some(snapshot)).plan(ast::Statement::Query(query))?;
+    if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
+        return plan_err!("a query cannot write; to add rows, use `ballpark load`");
+    }
+    if plan.schema().fields().iter().any(|field| is_tuple_with_time(field.data_type())) {
+        return not_impl_err!("an answer cannot hold a date or a time in a tuple; leave out its parentheses");
+    }
+    bulk::check(&plan)?;
+    unions::gather(plan).data()
+}
+
+fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
+    let plan = once::tell_draws_apart(as_written(query, snapshot)?)?;
+    let plan = order::settle(grouping::compute_keys_first(plan)?)?;
+    let plan = ahead::operands(plan)?;
+    let plan = correlated::admit(dialect::follow_numbers(plan)?)?;
+    let plan = unknowns::spell_out(plan)?;
+    // That has copied subqueries.
+    bulk::check(&plan)?;
+    plan.apply_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {
+            return plan_err!("DISTINCT ON is not supported; filter on ROW_NUMBER() instead");
+        }
+        if let LogicalPlan::Window(window) = node
+            && window.window_expr.iter().any(dialect::lists_text)
+        {
+            return plan_err!("STRING_AGG over a window is not supported");
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    correlated::name_keys(LIBRARY.analyzer.execute_and_check(
+        dialect::mend_frames(dialect::adapt(plan)?)?,
+        &LIBRARY.options,
+        |_, _| (),
+    )?)
+}
+
+/// Arrow would write the words of its error in the place of one that is infinite, or too far.
+fn is_tuple_with_time(of: &DataType) -> bool {
+    let has_time = |of: &DataType| of.is_temporal() || is_tuple_with_time(of);
+    matches!(of, DataType::Struct(fields) if fields.iter().any(|field| has_time(field.data_type())))
+}
+
+/// Gives each scan an input of its own, under an alias that is unique in the query.
+fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
+    let mut inputs: Vec<Input> = Vec::new();
+    let mut alias = None;
+    let plan = plan.transform_down_with_subqueries(|node| {
+        let above = alias.take();
+        match node {
+            LogicalPlan::SubqueryAlias(ref named) => alias = Some(named.alias.table().to_owned()),
+            LogicalPlan::TableScan(mut scan) => {
+                let Some(table) = Reference::of(&scan).map(|it| it.table.clone()) else {
+                    return Ok(Transformed::no(LogicalPlan::TableScan(scan)));
+                };
+                let wanted = above.unwrap_or_else(|| scan.table_name.table().into());
+                let mut candidates =
+                    (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
+                let alias = candidates.find(|name| inputs.iter().all(|input| input.alias != *name));
+                inputs.push(Input::new(alias.unwrap_or(wanted), &table));
+                scan.source = Arc::new(Reference { input: inputs.len() - 1, table });
+                return Ok(Transformed::yes(LogicalPlan::TableScan(scan)));
+            }
+            _ => {}
+        }
+        Ok(Transformed::no(node))
+    });
+    let plan = plan.data()?;
+    barrier::rename_inputs(&plan, &mut inputs)?;
+    Ok((plan, inputs))
+}
+
+fn result_schema(plan: &LogicalPlan) -> SchemaRef {
+    let fields = plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}

@@ -1,0 +1,324 @@
+//! A view is its SELECT, planned in the place of its name. Everything after that sees a subquery, so a view is estimated
+//! just like the SQL that it stands for, unless its reader must be kept from the rest of its tables by a [`barrier`].
+
+use std::any::Any;
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::{PUBLIC, Snapshot, Table, View, staged_for};
+use ballpark_error::{Error, Result};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::error::Result as Planned;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
+use datafusion::sql::sqlparser::ast::{self, Visit as _};
+use itertools::Itertools;
+
+use super::library::Names;
+use super::{barrier, bulk, meaning, parse, rules};
+use crate::normalize;
+
+const MOST_DEPTH: usize = 8;
+const MOST_USES: usize = 32;
+
+/// The views that are being expanded. They can name each other twice over, or in a circle.
+#[derive(Clone, Default)]
+pub struct Expansions {
+    depth: usize,
+    uses: Rc<Cell<usize>>,
+    innermost: Option<View>,
+    /// Whether that one has named something that its reader may not read.
+    has_lent: Rc<Cell<bool>>,
+    /// What that one means now, once it has been planned.
+    meaning: Rc<Cell<Option<u64>>>,
+    /// Whether it names a view, however indirectly, that has come to mean other columns.
+    names_a_changed_one: Rc<Cell<bool>>,
+}
+
+impl Expansions {
+    /// Every name in a query passes through here.
+    pub fn require_read(&self, name: &str, snapshot: &Snapshot) -> Result<()> {
+        let Err(refusal) = snapshot.require_read(name) else { return Ok(()) };
+        match &self.innermost {
+            Some(view) if view.lends(name, snapshot) => {
+                self.has_lent.set(true);
+                Ok(())
+            }
+            Some(view) if view.author().is_none() => {
+                let why = "its author is not known, so an admin must replace the view before it shares that";
+                Err(Error { message: format!("{refusal}; {why}"), ..refusal })
+            }
+            _ => Err(refusal),
+        }
+    }
+
+    pub fn expand(&self, name: &str, view: &View, snapshot: &Snapshot) -> Planned<Arc<dyn TableSource>> {
+        self.uses.set(self.uses.get() + 1);
+        if self.depth >= MOST_DEPTH || self.uses.get() > MOST_USES {
+            let limits = format!("{MOST_DEPTH} views one inside another, or {MOST_USES} in all");
+            return Err(Error::user(
+                "too_large",
+                format!("the query has over {limits}; does {name} name itself?"),
+            )
+            .into());
+        }
+        // Nested, since ORDER BY and OFFSET are prepared otherwise in a subquery.
+        let statement = parse::view(&view.sql)?;
+        let (depth, uses, has_lent) = (self.depth + 1, self.uses.clone(), Rc::<Cell<bool>>::default());
+        let within = Self {
+            depth,
+            uses,
+            innermost: Some(view.clone()),
+            has_lent: has_lent.clone(),
+            ..Self::default()
+        };
+        let plan = Names::within(Some(snapshot), within.clone()).plan(statement).map_err(|error| {
+            // The message could name the columns, tables and views that are kept from the reader.
+            let error = match has_lent.get() {
+                true => {
+                    let message = "it cannot be read as things now stand; an admin who reads it is told why";
+                    Error { message: message.into(), ..error.into() }.into()
+                }
+                false => error,
+            };
+            match self.depth {
+                0 => Error::from(error).during(format_args!("in the view {name}")).into(),
+                _ => error,
+            }
+        });
+        // What the nesting added is taken off again, so that the query's inputs keep the names that the view gave them.
+        let plan = match plan? {
+            LogicalPlan::Projection(all) => match all.input.as_ref() {
+                LogicalPlan::SubqueryAlias(nested) => nested.input.as_ref().clone(),
+                _ => LogicalPlan::Projection(all),
+            },
+            other => other,
+        };
+        let has_changed = within.names_a_changed_one.get() || differs(view, within.meaning.get());
+        self.names_a_changed_one.update(|before| before || has_changed);
+        if !has_lent.get() {
+            return Ok(Arc::new(Expanded(plan)));
+        }
+        if has_changed {
+            let why = "a name in it, or in a view under it, has come to mean another column";
+            let view = if self.depth == 0 { format!("the view {name}") } else { "a view".into() };
+            let message = format!("{view} shares nothing until an admin replaces it: {why}");
+            return Err(Error::user("forbidden", message).into());
+        }
+        snapshot.require_unchanged_view(name)?;
+        Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
+    }
+
+    /// Puts each view's plan in the place of its name, once the query around it is planned. DataFusion would do so at
+    /// once, and then reach into it for any column that an ORDER BY names, even one that the view leaves out.
+    pub fn write_out(&self, plan: LogicalPlan) -> Planned<LogicalPlan> {
+        if self.uses.get() == 0 {
+            return Ok(plan);
+        }
+        bulk::check(&plan)?;
+        if self.innermost.is_some() {
+            self.meaning.set(Some(meaning::digest(&plan)?));
+        }
+        plan.transform_up_with_subqueries(|node| {
+            let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
+            let Some(Expanded(view)) = (scan.source.as_ref() as &dyn Any).downcast_ref() else {
+                return Ok(Transformed::no(node));
+            };
+            let named = LogicalPlanBuilder::from(view.clone()).alias(scan.table_name.clone())?.build()?;
+            Ok(Transformed::yes(rules::without_keys(named)?.data))
+        })
+        .data()
+    }
+}
+
+/// All the tables and views that a query may name, and its WITH tables too.
+pub fn names_in(sql: &str) -> BTreeSet<String> {
+    find_names(sql).unwrap_or_default()
+}
+
+pub fn may_name(view: &View, name: &str) -> bool {
+    view.names(find_names).is_some_and(|names| names.contains(name))
+}
+
+fn find_names(sql: &str) -> Option<BTreeSet<String>> {
+    let (statement, mut names) = (parse::query_as_written(sql).ok()?, BTreeSet::new());
+    _ = ast::visit_relations(&statement, |name| {
+        let last = name.0.last().and_then(|part| part.as_ident());
+        names.extend(last.map(normalize));
+        // DataFusion folds only ASCII.
+        names.extend(last.filter(|it| it.quote_style.is_none()).map(|it| it.value.to_ascii_lowercase()));
+        ControlFlow::<()>::Continue(())
+    });
+    Some(names)
+}
+
+/// Whether the name stands somewhere for what is neither a WITH table nor a function.
+fn reads_a_table(sql: &str, name: &str) -> bool {
+    let Ok(query) = parse::query_as_written(sql) else { return true };
+    query.visit(&mut TableSearch { name, hiding: 0 }).is_break()
+}
+
+struct TableSearch<'a> {
+    name: &'a str,
+    /// How deep this point is inside a query that has a WITH table of that name.
+    hiding: usize,
+}
+
+impl ast::Visitor for TableSearch<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        if self.hiding > 0 {
+            self.hiding += 1;
+        } else if let Some(with) = &query.with
+            && let Some(at) = with.cte_tables.iter().position(|it| normalize(&it.alias.name) == self.name)
+        {
+            // The WITH tables up to that one still see the table, but for the step of a recursion.
+            with.cte_tables[..at].iter().try_for_each(|cte| cte.query.visit(self))?;
+            match (&with.cte_tables[at].query, &*with.cte_tables[at].query.body) {
+                (own, ast::SetExpr::SetOperation { op: ast::SetOperator::Union, left, .. })
+                    if with.recursive
+                        && own.with.is_none()
+                        && own.order_by.is_none()
+                        && own.limit_clause.is_none() =>
+                {
+                    left.visit(self)?
+                }
+                (own, _) => own.visit(self)?,
+            }
+            self.hiding = 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.hiding = self.hiding.saturating_sub(1);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
+        let ast::TableFactor::Table { name, args: None, .. } = table else {
+            return ControlFlow::Continue(());
+        };
+        let is_it =
+            name.0.last().and_then(|part| part.as_ident()).is_some_and(|it| normalize(it) == self.name);
+        if is_it && (self.hiding == 0 || name.0.len() > 1) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
+/// Before a view of this name is made, replaced or dropped.
+pub fn require_changeable(name: &str, snapshot: &Snapshot) -> Result<()> {
+    let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
+    snapshot.views.get(name).map_or(Ok(()), |view| view.require_changeable(name, Some(who)))?;
+    if !sharing_by(name, snapshot).is_empty() {
+        let why = "a view of something that is closed to them reads it, so that takes the admin role";
+        return Err(Error::user("forbidden", format!("{who} may not decide what {name} is: {why}")));
+    }
+    Ok(())
+}
+
+/// Before a table of this name is made or altered, or gets rows, by any way in.
+///
+/// Whoever decides what a view's filter reads decides which rows it shares, so that must not be somebody from whom it keeps
+/// some. An admin can still trust a loader with such a table, by giving it to them and keeping the view from them.
+pub fn require_writable(name: &str, snapshot: &Snapshot) -> Result<()> {
+    snapshot.require_write(name)?;
+    let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
+    // The rows of a staging table are on their way into another.
+    let views =
+        [name, staged_for(name)].into_iter().dedup().flat_map(|it| sharing_by(it, snapshot)).collect_vec();
+    let is_open = snapshot.latest_access().readers_of(name).contains(PUBLIC);
+    let view = match views.iter().find(|view| snapshot.may_read(view)) {
+        Some(view) => format!("the view {view}"),
+        None if is_open && !views.is_empty() => "a view".into(),
+        None => return Ok(()),
+    };
+    let why = format!(
+        "{view} reads it together with something that is closed to them, and might share more of that"
+    );
+    let advice = format!(
+        "an admin can grant them that, or else close {name} to PUBLIC, grant it to them, and close the view to them"
+    );
+    Err(Error::user("forbidden", format!("{who} may not change {name}: {why}; {advice}")))
+}
+
+/// The views that read this name, however indirectly, and lend something that is closed to the viewer. With them come
+/// the views of those.
+fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
+    let others = snapshot.views.iter().filter(|(it, _)| *it != name);
+    let others =
+        others.filter_map(|(it, view)| Some((it.as_str(), view, view.names(find_names)?))).collect_vec();
+    let with_those_above = |mut names: Vec<&'a str>| {
+        let mut rest = others.iter().filter(|it| !names.contains(&it.0)).collect_vec();
+        for at in 0.. {
+            let Some(&below) = names.get(at) else { break };
+            names.extend(rest.extract_if(.., |it| it.2.contains(below)).map(|it| it.0));
+        }
+        names
+    };
+    let affected = with_those_above(others.iter().filter(|it| it.2.contains(name)).map(|it| it.0).collect());
+    // A table that is away, to be loaded again, will come back closed if that is the default.
+    let is_away = |name: &str| snapshot.require_unused(name).is_ok() && snapshot.require_write(name).is_err();
+    let lending = others.iter().filter(|(it, view, names)| {
+        let is_closed =
+            |name: &str| !snapshot.may_read(name) || is_away(name) && reads_a_table(&view.sql, name);
+        affected.contains(it) && names.iter().any(|name| is_closed(name) && view.lends(name, snapshot))
+    });
+    with_those_above(lending.map(|it| it.0).collect())
+}
+
+/// Before a table's columns are changed. No view may get another [`meaning`], unless that is the one which it was made with.
+/// A view that merely fails from then on misleads nobody.
+pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snapshot) -> Result<()> {
+    let mut altered = snapshot.clone();
+    altered.tables.insert(table.name.clone(), Arc::new(Table { schema: columns.clone(), ..table.clone() }));
+    let (mut names, mut rest) = (vec![&table.name], snapshot.views.iter().collect_vec());
+    while let Some(below) = names.pop() {
+        for (name, view) in rest.extract_if(.., |(_, view)| may_name(view, below)) {
+            let meanings = meaning_of(view, snapshot).zip(meaning_of(view, &altered));
+            if meanings.is_some_and(|(now, then)| now != then && view.meaning != Some(then)) {
+                let view = if snapshot.may_read(name) { format!("the view {name}") } else { "a view".into() };
+                let advice = "replace or drop that first, and in it write each column with its table";
+                return Err(Error::user(
+                    "bad_sql",
+                    format!("{view} would come to mean other columns; {advice}"),
+                ));
+            }
+            names.push(name);
+        }
+    }
+    Ok(())
+}
+
+/// `None` if it cannot be planned.
+pub fn meaning_of(view: &View, snapshot: &Snapshot) -> Option<u64> {
+    let within =
+        Expansions { innermost: Some(view.clone()), uses: Rc::new(1.into()), ..Expansions::default() };
+    Names::within(Some(snapshot), within.clone()).plan(parse::view(&view.sql).ok()?).ok()?;
+    within.meaning.get()
+}
+
+/// The views that have come to mean other columns than they were made with.
+pub fn changed_views(snapshot: &Snapshot) -> BTreeSet<String> {
+    let changed = snapshot.views.iter().filter(|(_, view)| differs(view, meaning_of(view, snapshot)));
+    changed.map(|(name, _)| name.clone()).collect()
+}
+
+fn differs(view: &View, now: Option<u64>) -> bool {
+    view.meaning.zip(now).is_some_and(|(then, now)| then != now)
+}
+
+struct Expanded(LogicalPlan);
+
+impl TableSource for Expanded {
+    fn schema(&self) -> SchemaRef {
+        self.0.schema().inner().clone()
+    }
+}
