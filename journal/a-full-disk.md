@@ -4,7 +4,7 @@
 
 At `721aa98`, after a load of 16 billion events, compaction filled the disks, and 218 queries timed out. It keeps the files that it
 replaces for 15 minutes, and never asked whether there was room. Sixteen workers shared each disk. The cache could then write nothing, and every task
-fetched its lookup again. Both were mended in `1fac499`, and [the reserve held](sixteen-billion.md#why-16-billion-is-missed) when the large run was repeated. A cache that cannot write was seen to work on a small disk only.
+fetched its lookup again. Both were mended in `1fac499`, and [the reserve held](checks/sixteen-billion.md#why-16-billion-is-missed) when the large run was repeated. A cache that cannot write was seen to work on a small disk only.
 
 ## A reserve
 

@@ -44,7 +44,7 @@ With the 500,000 tariffs of 400 million events, forced to be sought; core-second
 | `top_carriers` | 0.36 | 1.03 | 1.5 | 6.8 |
 
 So a table is still indexed wherever it fits, and sought only in place of a shuffle. [The runs on separate
-machines](sixteen-billion.md) have the figures at 16 billion events.
+machines](checks/sixteen-billion.md) have the figures at 16 billion events.
 
 ## Seeking was not enough
 

@@ -22,4 +22,4 @@ A leader still forgets that a projection which has been dropped turned out too l
 `cancels` failed once at `b81041c`, with a third of a core in use 2 s after a cancel. The log had a projection created in the millisecond before that second began, as the contract requires after five askings.
 From outside the two cannot be told apart. So each scenario of cancels now runs twice: with a fixed layout, and with its projections already built. A reviewer found the limits and timings unchanged, and three gaps:
 nothing cancels during a build, nothing proves that the second kind reads its projections, and `make test` has only the first.
-`cancels_in_company` has since closed the first gap, and a look at the plans in `cancels_auto` the second (K07). `make test` [now runs both kinds](bug-k07-tests-that-were-less-strict.md).
+`cancels_in_company` has since closed the first gap, and a look at the plans in `cancels_auto` the second (K07). `make test` [now runs both kinds](bugs/k07-tests-that-were-less-strict.md).

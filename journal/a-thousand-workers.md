@@ -19,7 +19,7 @@ in every round, and fewer workers compile the query and index its lookups. We di
 | Seconds, the median; and the first time | 0.16; 0.25 | 0.21; 1.31 |
 
 At 45b40ca the same gave 1.07 and 3.18 core-s, or **2.97x**. That run also failed its own check of cancelling: 0.66 cores were in use
-from 2 to 3 s after the cancel, where it allows 0.5 and the first run had 0.29. The cause is [not proved](bug-k04-work-after-a-cancel.md).
+from 2 to 3 s after the cancel, where it allows 0.5 and the first run had 0.29. The cause is [not proved](bugs/k04-work-after-a-cancel.md).
 
 The difference, 2.2 core-s, is a fixed cost. So the ratio is worse for a lighter query: `revenue_by_month` took 5x on 200
 workers. **It also gets worse whenever the scan gets faster.** Only fewer rounds, or rounds that name fewer partitions, would cut it.

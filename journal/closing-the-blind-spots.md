@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Four cases](blind-spots.md) were known to cover less than 95%, and were left because their mends looked too dear on paper.
+[Four cases](checks/blind-spots.md) were known to cover less than 95%, and were left because their mends looked too dear on paper.
 An interval that covers less than it states is a wrong answer, so this time each mend was built behind a switch and measured.
 **The paper was mostly wrong.** Only the worst of a group's [strangers](strangers.md) counts, and those that it already had
 were nearly as large as the new ones.

@@ -16,14 +16,14 @@ promises needed a judge that knows only the promises. What it checks is in [prom
 
 | Finding | Outcome |
 |---|---|
-| With five of six workers paused, queries said `running` throughout. | Fixed in 71ab86e: [bugs-rounds.md](bugs-rounds.md). |
+| With five of six workers paused, queries said `running` throughout. | Fixed in 71ab86e: [bugs-rounds.md](bugs/in-rounds.md). |
 | A resumed stream begins with no rows. | The clients pass over those lines. |
 | Truncating a worker's files kills it. | Accepted: it repairs them when started again. |
 | At 3e75c8e, a join that sums a heavy-tailed column of the partner, or matches 4% of the rows, stated its first interval late or never: in none of 2,400 straggler runs, and none of 218 gathered joins. | Honest, but useless. The suite's costs were made uniform and that join wider, which fixed nothing. The engine has since been mended, and the data restored. |
 | At a load average of 330 on 32 cores, seven shuffled joins were still advancing, but not exact, after 60 s. At 400 to 640, 43 queries missed their limit. | The limit stands. None missed it at db1c50d, at a load average of up to 245. |
 | With the leader of upkeep harmed four times, a retired worker that held nothing was unlisted after more than 120 s, at a load average of 600. | It was in time at db1c50d. |
 | At db1c50d, intervals covered 92.3% where one key has half the rows. | Open: see below. |
-| At db1c50d, one of three workers stayed idle through six attempts at one cancel trial, with four aligned joins running. | Probably a worker [shunned for too long](bugs-rounds.md) after a cut, which is mended. |
+| At db1c50d, one of three workers stayed idle through six attempts at one cancel trial, with four aligned joins running. | Probably a worker [shunned for too long](bugs/in-rounds.md) after a cut, which is mended. |
 
 ## Where the suite itself was wrong
 

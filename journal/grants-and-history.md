@@ -1,7 +1,7 @@
 # Grants, sign-in and the history of queries
 
 **Grants** were first checked on the names in a statement's text, so that a view could share a part of a closed table. But the text
-that was checked was not always [the text that was planned](bug-s01-grants-checked-on-text.md). They are checked where the planner
+that was checked was not always [the text that was planned](bugs/s01-grants-checked-on-text.md). They are checked where the planner
 resolves a name, which knows whether the name is the reader's own or a view's.
 
 **Sign-in** ends in a token of our own. Accepting the provider's ID tokens everywhere would have put its keys, and so the network,

@@ -5,8 +5,8 @@ coordinator noticed a log that had grown shorter. But put the embedded catalog's
 and restart the coordinators, and nobody knew. They answered from the old snapshot, and upkeep took the files of acknowledged loads
 for orphans. The runbook said so. The first promise also wants a load's metadata on two hosts, and the embedded catalog was on one.
 
-Whom a coordinator waits for has changed since: see [answering in doubt](bug-d14-answering-in-doubt.md), [a coordinator that slept](bug-d13-sleeping-through-a-rollback.md)
-and [an emptied catalog](bug-d15-an-emptied-catalog.md).
+Whom a coordinator waits for has changed since: see [answering in doubt](bugs/d14-answering-in-doubt.md), [a coordinator that slept](bugs/d13-sleeping-through-a-rollback.md)
+and [an emptied catalog](bugs/d15-an-emptied-catalog.md).
 
 ## What the workers keep
 

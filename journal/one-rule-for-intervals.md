@@ -79,7 +79,7 @@ At `9ac9434`, after [the search](misleading-the-rule.md), with 100 million event
 By join key the headline is usable after 34 million rows of 400 million events, and 42 to 45 million of 1.6 billion, where it took 152 million. Most of
 that growth is the finite population: 34 million is a seventh of its rows. Its CPU still doubles, from 1.8 to 4 core-seconds.
 
-Someone who had not seen the design wrote [five data sets](ordinary-tables) with nine everyday queries each. With 20 million rows and 30 runs,
+Someone who had not seen the design wrote [five data sets](checks/ordinary-tables) with nine everyday queries each. With 20 million rows and 30 runs,
 which is too few to judge a query of one row:
 
 | Data | The median query | The worst |

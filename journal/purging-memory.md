@@ -1,6 +1,6 @@
 # The worker that woke after a cancel
 
-**The problem.** With two workers cut off, others used a fifth of a core from 1.5 s to 2.75 s after a cancel, [twice](sixth-check.md#a-worker-woke-after-the-cancel).
+**The problem.** With two workers cut off, others used a fifth of a core from 1.5 s to 2.75 s after a cancel, [twice](checks/sixth-check.md#a-worker-woke-after-the-cancel).
 Their tasks had stopped by 1 s.
 
 **Wrong guesses**, from reading the code: a spinning retry towards the silent workers, a fetch that outlives its task, and an exact attempt's plans being dropped.

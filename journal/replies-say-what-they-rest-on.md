@@ -1,8 +1,8 @@
 # Replies say what they rest on
 
 **The problem.** Totals add up only if every worker has the same lookups and cuts a partition into the same slices. Both go through caches, and
-[four](bug-j01-a-projection-taken-for-its-table.md) [keys](bug-j02-pieces-from-before-a-growth.md) [named](bug-j08-heavy-keys-after-a-growth.md)
-[less](bug-j04-parcels-made-again.md) than their values depended on. Each gave a wrong answer that was marked exact.
+[four](bugs/j01-a-projection-taken-for-its-table.md) [keys](bugs/j02-pieces-from-before-a-growth.md) [named](bugs/j08-heavy-keys-after-a-growth.md)
+[less](bugs/j04-parcels-made-again.md) than their values depended on. Each gave a wrong answer that was marked exact.
 
 | What is remembered | Its key |
 |---|---|

@@ -27,4 +27,4 @@ A replay has none until it has caught up. So a third of the runs to exact, each 
 
 The eight take longer because four times as many analysts' queries got in between. "After" also has [two small savings](the-cost-of-searching.md).
 
-**It was not enough at 16 billion.** At `f6af7db` that cluster [did not recover at all](sixteen-billion.md#why-16-billion-is-missed) from the loss of a coordinator.
+**It was not enough at 16 billion.** At `f6af7db` that cluster [did not recover at all](checks/sixteen-billion.md#why-16-billion-is-missed) from the loss of a coordinator.

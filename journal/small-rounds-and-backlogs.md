@@ -2,7 +2,7 @@
 
 ## The problem
 
-On machines of 2 cores under 200 analysts, [the fifth check](fifth-check.md#the-run-at-1e9fc0c) saw two things. Resumed queries with `max_step` 0.01 stood
+On machines of 2 cores under 200 analysts, [the fifth check](checks/fifth-check.md#the-run-at-1e9fc0c) saw two things. Resumed queries with `max_step` 0.01 stood
 still for 15 to 25 s, and were not exact after 60. And most waits of over 5 s came just after every machine had lost power.
 
 Both showed again on loopback: 40 million readings, 6 workers with a core each and one of them 10x slower, 3 coordinators on the same cores, and the check's

@@ -78,4 +78,4 @@ count of *keys*, and there a key is a lane. It now goes by rows, and is within 1
 read (`90053af`). One lane's margin is in [heavy-join-keys.md](heavy-join-keys.md). One carrier's market has no interval
 in any layout at that size, and should not: the whole join is a few dozen rows or fewer.
 
-[Later](blind-spots.md), every group came to allow for more than the ordinary values. What is still unseen is listed in [docs/intervals.md](../docs/intervals.md#what-no-sample-can-see).
+[Later](checks/blind-spots.md), every group came to allow for more than the ordinary values. What is still unseen is listed in [docs/intervals.md](../docs/intervals.md#what-no-sample-can-see).

@@ -1,6 +1,6 @@
 # The collapse at sixteen billion
 
-**The problem.** With 90,000 segments, compaction under way and the 200 analysts, [the cluster never recovered](sixteen-billion.md#why-16-billion-is-missed) from losing a coordinator.
+**The problem.** With 90,000 segments, compaction under way and the 200 analysts, [the cluster never recovered](checks/sixteen-billion.md#why-16-billion-is-missed) from losing a coordinator.
 A cause had been guessed, and a mend made (`e56bd1c`), and neither had been tried.
 
 ## Reproducing it

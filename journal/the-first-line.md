@@ -1,7 +1,7 @@
 # The first line, in a burst
 
 **The problem.** When 200 heavy queries reached a 2-core coordinator at once, 29 and 56 of them had no first line within 1.5 s
-([the third check](third-check.md)). A client then gives up and asks elsewhere, which only adds to the burst.
+([the third check](checks/third-check.md)). A client then gives up and asks elsewhere, which only adds to the burst.
 
 I had put it down to planning, at 4 to 5 ms a query. That was wrong: on two quiet cores all 200 are planned in a quarter of a second.
 Plans shared a queue with merges, oldest query first, so the last of a burst waited for every merge of the first. And those first
@@ -25,7 +25,7 @@ machines on which it had failed, and the old build was not tried on them.
 
 ## It was the catalog
 
-First lines were [late again](fifth-check.md#first-lines-were-late-again), by up to 2.8 s in one burst of four, and again planning was suspected. It is not that.
+First lines were [late again](checks/fifth-check.md#first-lines-were-late-again), by up to 2.8 s in one burst of four, and again planning was suspected. It is not that.
 A coordinator spends about 1 ms on such a query up to its first line, three quarters of it on the plan, and the profile is flat. With a coordinator, a worker and a catalog member on two quiet cores, the last
 of 200 first lines came after 0.12 to 0.30 s. With four spinning processes on those cores too, it failed as in the check, and the steps could be timed.
 
@@ -53,5 +53,5 @@ With the logs on a disk that compilers were also using, one burst of ten waited 
 
 ## The idle worker
 
-[One worker of seven was nearly idle](fifth-check.md#two-bursts-of-four) in such a burst, and the cause is still not known. It was not a census, which those tables do not need.
+[One worker of seven was nearly idle](checks/fifth-check.md#two-bursts-of-four) in such a burst, and the cause is still not known. It was not a census, which those tables do not need.
 No worker fell idle in ten bursts that were watched for 11 to 14 s: not one that had half the others' speed or less, nor one that had just been paused for 0.6 or 1.3 s.

@@ -112,7 +112,7 @@ The fault suite's meters, 60 million readings of keys with about 28 rows that fa
 | `districts` | 50.2% | 62.7% | 0.75 | 0.97 |
 | `losses` | 6.5% | 12.9% | 0.29 | 0.56 |
 
-That doubled the p99 of [the check](fifth-check.md#the-run-at-3868891), and put its smallest cluster over 5 s. A profile showed no waste, only more rows. Looking up each row's run
+That doubled the p99 of [the check](checks/fifth-check.md#the-run-at-3868891), and put its smallest cluster over 5 s. A profile showed no waste, only more rows. Looking up each row's run
 once, and not three times, took `bill` from 1.51 to 1.39 core-seconds in one pair of runs, and from 1.57 to 1.04 in a noisier one.
 
 Small lanes also lost their interval for `STDDEV(revenue - cost)` at 2 million events, so that test now asks for it by kind, and by lane for `STDDEV(revenue)`.

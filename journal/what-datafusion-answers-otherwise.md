@@ -1,7 +1,7 @@
 # What DataFusion answers otherwise
 
 **Problem.** 200,000 random queries had equalled DuckDB, and that was taken to mean that the dialect was right. But the generator
-draws what its author thought of. After [reading turned up wrong answers on floats](bugs-plan.md#floats-again), about 260 queries were written by hand to
+draws what its author thought of. After [reading turned up wrong answers on floats](bugs/in-plan.md#floats-again), about 260 queries were written by hand to
 be *unlike* its queries, on a table of 60 rows, and compared with DuckDB. They found these. Each was a wrong
 answer marked exact unless it says otherwise. The cases are in `tests/cluster/sql/inherited.sql` (72e2473, 1fcb9bf).
 

@@ -708,7 +708,7 @@ def test_D13_a_coordinator_that_could_not_be_told_of_a_load_hears_of_it_from_the
 def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up, keep):
     """Every disk that is up has the bytes that it would have had there been no load, and one host is down. The coordinator's own is
     rolled back too, and the third worker was down for the load. Links keep the files themselves, as a snapshot of the file system
-    does. journal/bug-d14-a-witness-rolled-back.md shows why that stays."""
+    does. journal/bugs/d14-a-witness-rolled-back.md shows why that stays."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")

@@ -39,7 +39,7 @@ pub struct CoordinatorCommand {
     clients: SocketAddr,
     // Keeps tokens and rows from whoever can see the network; its cost in speed was not measured. Off because
     // it needs a certificate, and clients are on loopback by default. Turn it on with any other `--clients`.
-    // See journal/tls-on-the-client-port.md.
+    // See journal/checks/tls-on-the-client-port.md.
     /// A PEM certificate chain. With it, clients must use TLS
     #[arg(long, env = "BALLPARK_TLS_CERTIFICATE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -67,19 +67,19 @@ pub struct CoordinatorCommand {
     copies: u32,
     // Gains loads before a second host has joined (nothing was measured). Off because the loss of that host
     // then loses what was acknowledged. Turn it on only for a cluster that is meant to have one host. See
-    // journal/bug-d11-one-host-unasked.md.
+    // journal/bugs/d11-one-host-unasked.md.
     /// Acknowledge loads while only one host has joined, and so with one copy
     #[arg(long, env = "BALLPARK_ALLOW_ONE_HOST")]
     allow_one_host: bool,
     // Gains service while too many workers are down to confirm the catalog (the wait saved was not measured).
     // Off because a catalog that was rolled back would answer without some loads. Turn it on for one start,
-    // when those workers are gone for good. See journal/bug-d14-answering-in-doubt.md.
+    // when those workers are gone for good. See journal/bugs/d14-answering-in-doubt.md.
     /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
     #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
     trust_catalog: bool,
     // Lets an empty catalog serve, which has no gain to measure. Off because a lost catalog looks just the
     // same, and would answer without the old rows. Turn it on once, to found a cluster. See
-    // journal/bug-d10-founding-with-every-old-disk-down.md.
+    // journal/bugs/d10-founding-with-every-old-disk-down.md.
     /// If the catalog is empty, found a cluster. Give it only at the first start, or a lost catalog is taken for a new one
     #[arg(long, env = "BALLPARK_NEW_CLUSTER")]
     new_cluster: bool,
@@ -114,7 +114,7 @@ pub struct CoordinatorCommand {
     // Gains cache hits where the data outgrows memory. The one run (305 answers in 90 s, against 154 in 120
     // s, in docs/disks.md) had a common order of slices that is now gone, and the gain has not been measured
     // since. Off until workers are short of memory, since it leaves the other copies idle and cold. Force it
-    // on if the data is known not to fit. See journal/bug-i14-shared-samples.md.
+    // on if the data is known not to fit. See journal/bugs/i14-shared-samples.md.
     /// Whether each partition is read at one holder, where queries find what others have read [default: while workers are short of memory]
     #[arg(long, env = "BALLPARK_SHARE_READS")]
     share_reads: Option<bool>,

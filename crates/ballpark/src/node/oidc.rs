@@ -33,7 +33,7 @@ pub struct OidcFlags {
     oidc_name_claim: String,
     // Lets in the users of a provider that sends no such claim, which has no gain to measure. Off because
     // whoever can choose an admin's address there becomes that admin. Turn it on for a company's own
-    // directory. See journal/bug-s18-no-word-on-the-address.md.
+    // directory. See journal/bugs/s18-no-word-on-the-address.md.
     /// Believe an address though the provider sends no email_verified. Only if its users cannot choose their addresses
     #[arg(long, env = "BALLPARK_OIDC_TRUST_EMAIL")]
     oidc_trust_email: bool,

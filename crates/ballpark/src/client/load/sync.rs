@@ -24,7 +24,7 @@ pub struct SyncOptions {
     every: Option<f64>,
     // Keeps a table in step with a source whose files change or go (nothing was measured). Off because it
     // deletes rows, and reads the whole source again. Turn it on when the table is only a mirror of that
-    // source. See journal/bug-l13-sync-wipes-other-rows.md.
+    // source. See journal/bugs/l13-sync-wipes-other-rows.md.
     /// When a file is deleted or changed at the source, replace all the table's rows with the source's, in one step [default: refuse]
     #[arg(long)]
     follow_deletions: bool,

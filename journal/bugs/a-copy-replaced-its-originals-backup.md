@@ -1,0 +1,17 @@
+# A copy of a cluster replaced its original's backup
+
+**How it showed.** `ballpark backup` of a [copied cluster](a-copied-cluster.md) into the original's folder succeeded, and removed its segments. The original's next one was refused.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A copy has its original's id, so the higher snapshot won. So would a cluster that had been put back, once its numbers had passed the backup's.
+
+**Fix.** A backup lists the starts of coordinators that led up to it, as the mirrors do, and may replace only one that is in its past.
+
+**Test.** `test_a_copy_of_a_cluster_does_not_replace_*` in tests/defects/test_operations.py.
+
+**Cost.** `backup.json` has a line for each start. A backup from before the copy is in the past of both, and either may replace it: a copy looks just like a cluster that has moved.
+
+**Who tried to break it.** A tester who did not write it backed up into one folder through two coordinators, after a rolling restart, a kill, checkpoints, an upgrade
+and the loss of the catalog, on both catalogs. None was refused. A copy of a cluster with the embedded catalog was, and so was the original in a folder that the copy
+had written last.
