@@ -276,7 +276,7 @@ impl Lane {
                 MutexGuard::unlocked(&mut queue, job);
                 let at = queue.running.iter().position(|&other| other == own);
                 queue.running.remove(at.expect("only its own thread takes a job off the list"));
-            } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.len() == 0 {
+            } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.is_empty() {
                 queue.threads -= 1;
                 return;
             }
@@ -288,7 +288,7 @@ impl Lane {
     fn idle(self: &Arc<Self>, wait: &mut dyn FnMut()) {
         let mut queue = self.queue.lock();
         queue.waiting += 1;
-        if queue.jobs.len() > 0 {
+        if !queue.jobs.is_empty() {
             _ = self.rouse(&mut queue);
         }
         MutexGuard::unlocked(&mut queue, wait);
