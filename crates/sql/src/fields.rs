@@ -5,12 +5,11 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use ballpark_catalog::Snapshot;
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, TableFactor, Visit, Visitor, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, TableFactor, Visit, Visitor};
 use itertools::Itertools;
 
 use crate::normalize;
+use crate::visit::visit_expressions_mut;
 
 pub fn name_as_columns(statement: &mut ast::Statement, snapshot: &Snapshot) {
     let columns = snapshot.tables.values().flat_map(|table| table.schema.fields()).map(|field| field.name());

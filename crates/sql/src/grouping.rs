@@ -11,12 +11,12 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, Aggregate, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Select, SelectItem, Value,
-    visit_expressions_mut,
 };
 use itertools::Itertools;
 
 use super::clauses::one_column;
 use super::shorthand::arguments;
+use crate::visit::visit_expressions_mut;
 
 /// Spelling sets out copies their keys. This bounds the text of all the copies.
 const MOST_BYTES: usize = 1 << 20;

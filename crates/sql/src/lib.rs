@@ -50,6 +50,7 @@ mod unknowns;
 mod unsupported;
 mod using;
 pub mod views;
+pub mod visit;
 
 pub use barrier::Barrier;
 pub use capitals::require_same_relation;

@@ -9,12 +9,14 @@ use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy,
     OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, Visit,
-    Visitor, WindowSpec, WindowType, visit_expressions,
+    Visitor, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
+
+use crate::visit::visit_expressions;
 
 /// For every thread that plans, or decodes or runs a plan: several times what the deepest statement needs. Only the pages
 /// that are used take memory.

@@ -7,14 +7,13 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use ballpark_error::Result;
-use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, OrderBy, Select, SelectItem, SetExpr};
 
 use super::clauses::one_column;
 use super::limits::flow;
 use super::shorthand::label;
 use super::times::unnested;
+use crate::visit::{visit_expressions, visit_expressions_mut};
 
 /// Labels each selected column that has such a lookalike, which gives it another name.
 pub fn tell_apart(select: &mut Select, order: Option<&OrderBy>) -> Result<()> {

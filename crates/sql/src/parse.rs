@@ -18,6 +18,7 @@ use super::{
     clauses, errors, grouping, lookalikes, recursion, scopes, shorthand, times, unions, unsupported, using,
 };
 use crate::dialect::{CELL, within_limit};
+use crate::visit::{visit_expressions, visit_expressions_mut};
 
 const MOST_DOUBLINGS: usize = 10;
 /// More casts of constants than this are rows or a list, which need no labels and would be slower with them.
@@ -65,7 +66,7 @@ pub fn prepared(statement: ast::Statement) -> Result<ast::Statement> {
 
 fn prepare(mut statement: ast::Statement, is_stored: bool) -> Result<ast::Statement> {
     let mut casts = 0;
-    let has_few_casts = ast::visit_expressions(&statement, |expr| {
+    let has_few_casts = visit_expressions(&statement, |expr| {
         casts += usize::from(matches!(expr, Expr::Cast { expr, .. } if matches!(**expr, Expr::Value(_))));
         if casts > MOST_LABELLED_CONSTANTS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
@@ -99,7 +100,7 @@ pub fn as_written(sql: &str) -> Result<ast::Statement> {
 
 /// Left to itself, sqlparser prints two apostrophes as one, and one after a backslash as the end of its text.
 pub fn make_printable(tree: &mut impl VisitMut) {
-    let _ = ast::visit_expressions_mut(tree, |expr| {
+    let _ = visit_expressions_mut(tree, |expr| {
         if let Expr::Value(literal) = expr
             && let Value::SingleQuotedString(text) = &literal.value
             && (text.contains("''") || text.contains(r"\'"))

@@ -16,7 +16,6 @@ use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, Ident, NamedWindowExpr, OrderBy, Query, Select, SelectItem, Statement,
     TableAlias, TableFactor, TableWithJoins, Value, Visit, VisitMut, Visitor, VisitorMut, WindowType,
-    visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -26,6 +25,7 @@ use super::library::LIBRARY;
 use super::times::unnested;
 use super::using::merged_by;
 use crate::normalize;
+use crate::visit::visit_expressions_mut;
 
 /// What the names of [`name_subqueries`] begin with.
 const UNNAMED: &str = "unnamed_subquery_";

@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, Value, visit_expressions_mut,
+    FunctionArguments, Ident, ObjectName, Value,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::library::LIBRARY;
+use crate::visit::visit_expressions_mut;
 
 const RENAMED: [(&str, &str); 10] = [
     ("grouping_id", "grouping"),

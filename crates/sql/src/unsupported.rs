@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
     JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
-    TableFactor, TableWithJoins, WindowSpec, WindowType, visit_expressions,
+    TableFactor, TableWithJoins, WindowSpec, WindowType,
 };
 
 use super::shorthand::{arguments, label, text_of};
@@ -15,6 +15,7 @@ use super::times::unnested;
 use super::using::{Merged, joined_by, merged_by};
 use crate::dialect::{ALL_PLACES, BARE_PLACES, lost_places};
 use crate::normalize;
+use crate::visit::visit_expressions;
 
 /// Of one query, but not of those inside it.
 pub fn in_query(query: &Query) -> Result<()> {

@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 
 use crate::normalize;
+use crate::visit::visit_expressions;
 
 /// `*`.
 pub fn open_wildcard(select: &mut Select) {
@@ -123,7 +124,7 @@ pub fn require_plain_merged(select: &Select, order: Option<&OrderBy>) -> Result<
 
 fn bare_names(part: &impl ast::Visit) -> Vec<String> {
     let mut names = Vec::new();
-    _ = ast::visit_expressions(part, |expr| {
+    _ = visit_expressions(part, |expr| {
         if let Expr::Identifier(name) = expr {
             names.push(normalize(name));
         }

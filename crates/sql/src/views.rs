@@ -20,6 +20,7 @@ use itertools::Itertools;
 use super::library::Names;
 use super::{barrier, bulk, meaning, parse, rules};
 use crate::normalize;
+use crate::visit::visit_relations;
 
 const MOST_DEPTH: usize = 8;
 const MOST_USES: usize = 32;
@@ -145,7 +146,7 @@ pub fn may_name(view: &View, name: &str) -> bool {
 
 fn find_names(sql: &str) -> Option<BTreeSet<String>> {
     let (statement, mut names) = (parse::query_as_written(sql).ok()?, BTreeSet::new());
-    _ = ast::visit_relations(&statement, |name| {
+    _ = visit_relations(&statement, |name| {
         let last = name.0.last().and_then(|part| part.as_ident());
         names.extend(last.map(normalize));
         // DataFusion folds only ASCII.

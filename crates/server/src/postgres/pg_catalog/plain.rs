@@ -6,6 +6,7 @@
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
+use ballpark_sql::visit::{visit_expressions, visit_expressions_mut, visit_relations};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
@@ -61,8 +62,8 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
         Expr::Array(_) | Expr::Substring { .. } | Expr::Interval(_) => true,
         _ => false,
     };
-    let is_alone = ast::visit_relations(query, |_| found(true)).is_continue();
-    if ast::visit_expressions(query, |expr| found(is_alone && computes(expr))).is_break() {
+    let is_alone = visit_relations(query, |_| found(true)).is_continue();
+    if visit_expressions(query, |expr| found(is_alone && computes(expr))).is_break() {
         let advice = "select it in a query of its own";
         return Err(Error::user(
             "unsupported",
@@ -74,7 +75,7 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
 
 /// A table whose name is like a catalog's would be taken for one. As in PostgreSQL, a catalog that is there comes first.
 pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
-    let found = ast::visit_relations(query, |name| {
+    let found = visit_relations(query, |name| {
         let plain = plain_name(name);
         let is_like_a_catalog = ["information_schema_", "ballpark_"].iter().any(|it| plain.starts_with(it))
             || plain.starts_with("pg_") && !has_view(&plain);
@@ -90,7 +91,7 @@ pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
 /// The query as text that means the same. Left to itself, sqlparser prints `- -1` as a comment.
 pub fn printed(mut query: Query) -> String {
     ballpark_sql::make_printable(&mut query);
-    let _ = ast::visit_expressions_mut(&mut query, |expr| {
+    let _ = visit_expressions_mut(&mut query, |expr| {
         if let Expr::UnaryOp { expr: inner, .. } = expr
             && matches!(**inner, Expr::UnaryOp { .. })
         {
@@ -113,11 +114,11 @@ fn has_values(argument: &Expr) -> bool {
     let present = |name: &ObjectName| {
         if has_view(&plain_name(name)) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     };
-    let has_subquery = ast::visit_relations(argument, |_| ControlFlow::Break(())).is_break();
+    let has_subquery = visit_relations(argument, |_| ControlFlow::Break(())).is_break();
     if has_subquery {
-        ast::visit_relations(argument, present).is_break()
+        visit_relations(argument, present).is_break()
     } else {
-        ast::visit_expressions(argument, own).is_break()
+        visit_expressions(argument, own).is_break()
     }
 }
 
@@ -127,7 +128,7 @@ fn is_unknown_size(argument: &Expr) -> bool {
         Expr::Function(call) if plain_name(&call.name).ends_with("_size") => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    is_null(argument) || ast::visit_expressions(argument, size).is_break()
+    is_null(argument) || visit_expressions(argument, size).is_break()
 }
 
 /// For a type that is named as `pg_catalog.text` is. A cast to any other, such as an object id, changes no value.
@@ -289,7 +290,7 @@ impl<'a> MakePlain<'a> {
             // DataFusion's only escape is the backslash.
             Expr::Like { pattern, escape_char: escape @ Some(_), .. } => {
                 let escape = escape.take()?.value.into_string().filter(|escape| !escape.is_empty())?;
-                let _ = ast::visit_expressions_mut(pattern, |part| {
+                let _ = visit_expressions_mut(pattern, |part| {
                     if let (Expr::Value(_), Some(old)) = (&*part, string(part)) {
                         *part = Expr::value(text(&old.replace(&escape, "\\")));
                     }
