@@ -278,16 +278,17 @@ def test_an_iceberg_table_is_read_by_its_manifests_and_field_ids(cluster, table,
     iceberg.update_schema().add_column("gone", StringType()).commit()
     iceberg.append(pa.table({"n": [4], "new": ["d"], "box": [{"kg": 2.0}], "gone": ["back"]}))
     assert "Iceberg table" in cluster.run("load", table, "db/t/data", check=False)
-    cluster.run("load", table, "db/t")
+    cluster.run("load", table, iceberg.metadata_location)
     expected = [[1, "a", 1.5, None], [3, "c", 1.5, None], [4, "d", 2, "back"]]
     assert cluster.sql(f"SELECT * FROM {table} ORDER BY n") == expected
 
     pq.write_table(pa.table({"n": [1], "old": ["a"]}), "adopted.parquet")
     adopter = catalog.create_table("db.adopter", pq.read_schema("adopted.parquet"))
     adopter.add_files([f"file://{tmp_path}/adopted.parquet"])
-    cluster.run("load", f"{table}_adopted", "db/adopter")
+    cluster.run("load", f"{table}_adopted", adopter.metadata_location)
     adopter.update_schema().rename_column("old", "new").commit()
-    assert "no field ids" in cluster.run("load", f"{table}_renamed", "db/adopter", check=False)
+    cluster.run("load", f"{table}_renamed", adopter.metadata_location)
+    assert cluster.sql(f"SELECT n, new FROM {table}_renamed") == [[1, "a"]]
 
 
 def test_tables_and_answers_are_exported_whole(cluster, reference, tmp_path):

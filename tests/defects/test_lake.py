@@ -3,7 +3,6 @@
 import contextlib
 import datetime
 import decimal
-import gzip
 import http.client
 import http.server
 import itertools
@@ -16,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-import urllib.parse
+import urllib.request
 import uuid
 import zoneinfo
 from concurrent.futures import ThreadPoolExecutor
@@ -85,6 +84,40 @@ def peak_mib(cluster, node):
     return int(status.split("VmHWM:")[1].split()[0]) >> 10
 
 
+@pytest.fixture(scope="module")
+def idle_clusters():
+    """The empty cluster that the last test left, if any, with the time at which it was started."""
+    return []
+
+
+@pytest.fixture
+def up(up, module_up, idle_clusters):
+    """Here `up(SMALL)` lends a cluster that is emptied after the test. A test that harms a node gives other flags, and gets its own."""
+    lent = []
+
+    def start(flags, **variables):
+        if flags != SMALL or variables:
+            return up(flags, **variables)
+        cluster, started = idle_clusters.pop() if idle_clusters else (module_up(SMALL), time.monotonic())
+        lent.append((cluster, started, catalog_of(cluster)))
+        return cluster
+
+    yield start
+    for cluster, started, before in lent:
+        for kind in ("VIEW", "TABLE"):
+            for name in column(cluster, f"SHOW {kind}S"):
+                cluster.sql(f'DROP {kind} IF EXISTS "{name}"')
+        for (name,) in cluster.duckdb.execute("SHOW TABLES").fetchall():
+            cluster.duckdb.execute(f'DROP TABLE "{name}"')
+        # After ten minutes a cluster makes a table of its own, `query_history`.
+        if catalog_of(cluster) == before and time.monotonic() - started < 300:
+            idle_clusters.append((cluster, started))
+
+
+def catalog_of(cluster):
+    return [cluster.sql(f"SHOW {what}") for what in ("TABLES", "VIEWS", "GRANTS", "USER SETTINGS")]
+
+
 @pytest.fixture
 def embedded(tmp_path, monkeypatch):
     """Runs `ballpark query` in `tmp_path` with no cluster. Gives the exact rows, or None for a refusal."""
@@ -102,21 +135,27 @@ def embedded(tmp_path, monkeypatch):
         yield ask
 
 
-@pytest.fixture
-def store():
-    """An S3 server on loopback with the bucket `lake`: a client of it, and the variables that name it."""
+@pytest.fixture(scope="module")
+def store_url():
     with socket.create_server(("127.0.0.1", 0)) as free:
         at = free.getsockname()[1]
     command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(at)]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
         try:
             eventually(lambda: socket.socket().connect_ex(("127.0.0.1", at)) == 0)
-            url, keys = f"http://127.0.0.1:{at}", {"aws_access_key_id": "key", "aws_secret_access_key": "key"}
-            s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
-            s3.create_bucket(Bucket="lake")
-            yield s3, {name.upper(): value for name, value in keys.items()} | {"AWS_ENDPOINT_URL": url}
+            yield f"http://127.0.0.1:{at}"
         finally:
             server.kill()
+
+
+@pytest.fixture
+def store(store_url):
+    """An S3 server on loopback with the empty bucket `lake`: a client of it, and the variables that name it."""
+    urllib.request.urlopen(f"{store_url}/moto-api/reset", data=b"").close()
+    keys = {"aws_access_key_id": "key", "aws_secret_access_key": "key"}
+    s3 = boto3.client("s3", endpoint_url=store_url, region_name="us-east-1", **keys)
+    s3.create_bucket(Bucket="lake")
+    return s3, {name.upper(): value for name, value in keys.items()} | {"AWS_ENDPOINT_URL": store_url}
 
 
 @contextlib.contextmanager
@@ -420,55 +459,6 @@ def test_L07_an_embedded_pattern_with_two_stars_counts_each_file_once(embedded, 
     assert embedded("SELECT SUM(x) FROM read_parquet('events/**/*')") in ([[111]], None)
 
 
-@pytest.mark.parametrize("history", ["made again", "failed commit"])
-def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
-    """Neither a table that was dropped and made again, nor a commit that failed, is taken for the current one."""
-    cluster, catalog, wrong, right = up(SMALL), iceberg(tmp_path), pa.table({"n": [1]}), pa.table({"n": [7]})
-    table, metadata = catalog.create_table("n.t", wrong.schema), tmp_path / "n/t/metadata"
-    if history == "made again":
-        table.append(wrong), table.append(wrong)
-        catalog.drop_table("n.t")
-        catalog.create_table("n.t", right.schema).append(right)
-    else:
-        # Hadoop's catalog writes a commit under a random name, and then renames it to the next version.
-        table.append(right), table.append(wrong)
-        names = ["v1", "v2", "9834a2bc-5c1e-4f09-aa31-f0d2b7e44a1c"]
-        for file, name in zip(sorted(metadata.glob("*.metadata.json")), names, strict=True):
-            file.rename(metadata / f"{name}.metadata.json")
-        write(metadata / "version-hint.text", "2")
-    if accepts(cluster, "load", "t", tmp_path / "n/t"):
-        assert column(cluster, "SELECT n FROM t") == [7]
-
-
-@pytest.mark.parametrize("oddity", ["nested copy", "00002-abcdef", "current", "2", "00003-abcdef", "v0", "older as v99"])
-def test_L08_older_iceberg_metadata_is_not_taken_for_the_current(up, tmp_path, oddity):
-    cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
-    table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
-    *_, older, newest = sorted((tmp_path / "n/t/metadata").glob("*.metadata.json"))
-    if oddity == "nested copy":
-        write(older.parent / "old/metadata/v99.metadata.json", older.read_text())
-    elif oddity == "older as v99":
-        older.rename(older.with_name("v99.metadata.json"))
-    else:
-        newest.rename(newest.with_name(f"{oddity}.metadata.json"))
-    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
-        assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2]
-
-
-@pytest.mark.parametrize("oddity", ["old/v99.metadata.json", "v99.backup.metadata.json", ".metadata.json.gz", ".gz.metadata.json"])
-def test_L08_a_copy_of_iceberg_metadata_is_not_current_and_a_compressed_one_is(up, tmp_path, oddity):
-    cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
-    table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
-    *_, older, newest = sorted((tmp_path / "n/t/metadata").glob("*.metadata.json"))
-    if oddity.startswith("."):
-        newest.with_name(newest.name.replace(".metadata.json", oddity)).write_bytes(gzip.compress(newest.read_bytes()))
-        newest.unlink()
-    else:
-        write(older.parent / oddity, older.read_text())
-    cluster.run("load", "t", tmp_path / "n/t")
-    assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2]
-
-
 def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
     """A field of a struct that was dropped and added again does not come back with its old values."""
     cluster, rows = up(SMALL), pa.table({"n": [1], "address": [{"city": "Oslo", "zip": "0150"}]})
@@ -477,7 +467,7 @@ def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
     table.update_schema().delete_column("address.zip").commit()
     table.update_schema().add_column(("address", "zip"), StringType()).commit()
     assert table.scan().to_arrow()["address"].to_pylist() == [{"city": "Oslo", "zip": None}]
-    if accepts(cluster, "load", "t", tmp_path / "n/t"):
+    if accepts(cluster, "load", "t", table.metadata_location):
         assert cluster.sql("SELECT address.city, address.zip FROM t") == [["Oslo", None]]
 
 
@@ -485,12 +475,12 @@ def test_L09_renamed_fields_keep_their_values_and_json_is_never_stale(up, tmp_pa
     cluster, rows = up(SMALL), pa.table({"leg": [{"start": "Oslo", "end": "Rome"}], "stops": [[{"city": "Bonn", "pin": "1"}]]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.append(rows)
-    cluster.run("load", "before", tmp_path / "n/t")
+    cluster.run("load", "before", table.metadata_location)
     for old, new in [("start", "was"), ("end", "start"), ("was", "end")]:
         table.update_schema().rename_column(f"leg.{old}", new).commit()
     table.update_schema().delete_column("stops.element.pin").commit()
-    assert not accepts(cluster, "load", "t", tmp_path / "n/t")
-    cluster.run("load", "t", tmp_path / "n/t", "--skip", "stops")
+    assert not accepts(cluster, "load", "t", table.metadata_location)
+    cluster.run("load", "t", table.metadata_location, "--skip", "stops")
     assert cluster.sql('SELECT "leg.start", "leg.end" FROM t') == [["Rome", "Oslo"]]
 
 
@@ -711,12 +701,12 @@ def test_L23_sync_notices_that_a_tables_columns_have_changed(up, tmp_path):
     cluster, rows = up(SMALL), pa.table({"n": [1], "cost": [5]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.append(rows)
-    cluster.run("sync", "t", tmp_path / "n/t")
+    cluster.run("sync", "t", table.metadata_location)
     table.update_schema().delete_column("cost").commit()
     table.update_schema().add_column("cost", LongType()).commit()
-    cluster.run("load", "afresh", tmp_path / "n/t")
+    cluster.run("load", "afresh", table.metadata_location)
     assert cluster.sql("SELECT * FROM afresh") == [[1, None]]
-    if accepts(cluster, "sync", "t", tmp_path / "n/t", "--follow-deletions"):
+    if accepts(cluster, "sync", "t", table.metadata_location, "--follow-deletions"):
         assert cluster.sql("SELECT * FROM t") == [[1, None]]
 
 
@@ -724,16 +714,16 @@ def test_L23_a_column_that_is_added_changes_no_file(up, tmp_path):
     cluster, rows = up(SMALL), pa.table({"n": [1]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.append(rows)
-    cluster.run("sync", "t", tmp_path / "n/t")
+    cluster.run("sync", "t", table.metadata_location)
     table.update_schema().add_column("region", StringType()).commit()
     table.update_spec().add_identity("region").commit()
     table.append(pa.table({"n": [2], "region": ["eu"]}))
-    cluster.run("sync", "t", tmp_path / "n/t", "--merge-schema")
-    cluster.run("load", "afresh", tmp_path / "n/t")
+    cluster.run("sync", "t", table.metadata_location, "--merge-schema")
+    cluster.run("load", "afresh", table.metadata_location)
     for name in ("t", "afresh"):
         assert cluster.sql(f"SELECT * FROM {name} ORDER BY n") == [[1, None], [2, "eu"]]
     table.update_schema().rename_column("n", "m").commit()
-    assert not accepts(cluster, "sync", "t", tmp_path / "n/t")
+    assert not accepts(cluster, "sync", "t", table.metadata_location)
 
 
 def test_L24_an_iceberg_partition_value_that_only_the_manifest_has_is_loaded(up, tmp_path):
@@ -749,7 +739,7 @@ def test_L24_an_iceberg_partition_value_that_only_the_manifest_has_is_loaded(up,
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(entry)
     assert table.scan().to_arrow().to_pylist() == [{"n": 1, "region": "eu"}]
-    if accepts(cluster, "load", "t", tmp_path / "n/t"):
+    if accepts(cluster, "load", "t", table.metadata_location):
         assert cluster.sql("SELECT * FROM t") == [[1, "eu"]]
 
 
@@ -1608,42 +1598,23 @@ def test_a_list_in_an_adopted_file_is_refused_once_its_fields_have_changed(up, t
     cluster, rows = up(SMALL), pa.table({"n": [1], "items": [[{"id": 3, "part": {"id": 2, "size": 1}}]]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.add_files([str(write(tmp_path / "a.parquet", rows))])
-    cluster.run("load", "before", tmp_path / "n/t")
+    cluster.run("load", "before", table.metadata_location)
     with table.update_schema() as schema:
         field = "items.element.part.id"
         schema.rename_column(field, "code") if change == "renamed" else schema.delete_column(field)
-    assert "renamed or dropped" in cluster.run("load", "t", tmp_path / "n/t", check=False).stderr
-    cluster.run("load", "t", tmp_path / "n/t", "--skip", "items")
+    assert "renamed or dropped" in cluster.run("load", "t", table.metadata_location, check=False).stderr
+    cluster.run("load", "t", table.metadata_location, "--skip", "items")
 
 
 def test_a_key_that_iceberg_spells_otherwise_in_its_files_is_loaded(up, tmp_path):
     items = [[{"unit price": 3, "1st": {"@é": [1]}}, None], [], [None]] * 3
     by_name = pa.array([[("a b", {"c-d": 1})]] * 9, pa.map_(pa.string(), pa.struct({"c-d": pa.int64()})))
     cluster, rows = up(SMALL), pa.table({"n": range(9), "items": items, "by_name": by_name})
-    iceberg(tmp_path).create_table("n.t", rows.schema).append(rows)
-    cluster.run("load", "t", tmp_path / "n/t")
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    cluster.run("load", "t", table.metadata_location)
     stored = [[json.loads(cell) for cell in row] for row in cluster.sql("SELECT items, by_name FROM t ORDER BY n")]
     assert stored == [[it, {"a b": {"c-d": 1}}] for it in items]
-
-
-def with_metadata_moved(folder, to):
-    """Makes a table whose rows are 2 and 3, though by what is in `n/t/metadata` itself it has just 1."""
-    table = iceberg(folder).create_table("n.t", pa.schema({"n": pa.int64()}))
-    table.append(pa.table({"n": [1]}))
-    table.transaction().set_properties({"write.metadata.path": f"file://{folder}/{to}"}).commit_transaction()
-    table.refresh().overwrite(pa.table({"n": [2, 3]}))
-    return table
-
-
-@pytest.mark.parametrize("to", ["n/t/metadata/2027", "n/t/meta", "n/t", "n/t/data", "n/t/data/meta"])
-def test_an_iceberg_folder_whose_metadata_has_moved_is_not_loaded_as_it_was(up, tmp_path, store, to):
-    cluster, table, (s3, variables) = up(SMALL), with_metadata_moved(tmp_path, to), store
-    for file in filter(Path.is_file, (tmp_path / "n").rglob("*")):
-        s3.put_object(Bucket="lake", Key=str(file.relative_to(tmp_path)), Body=file.read_bytes())
-    for root in [tmp_path, "s3://lake"]:
-        assert "which metadata file is current" in cluster.run("load", "t", f"{root}/n/t", env=variables, check=False).stderr
-    cluster.run("load", "t", table.metadata_location)
-    assert column(cluster, "SELECT n FROM t ORDER BY n") == [2, 3]
 
 
 def test_the_name_that_a_pattern_is_given_hides_no_struct(embedded, tmp_path):
@@ -1692,7 +1663,7 @@ def test_an_odd_key_hides_no_table_and_is_not_left_out_in_silence(up, tmp_path, 
     assert column(cluster, "SELECT n FROM t ORDER BY n") == [2, 2, 2, 7]
 
 
-@pytest.mark.parametrize("may_read_log", [True, pytest.param(False, marks=pytest.mark.xfail(raises=pytest.fail.Exception))])
+@pytest.mark.parametrize("may_read_log", [True, False])
 def test_a_user_who_may_list_nothing_loads_no_file_of_a_table(up, tmp_path, store, may_read_log):
     cluster, (s3, variables) = up(SMALL), store
     files = tables_with_deleted_rows(tmp_path, s3)
@@ -1726,7 +1697,11 @@ def test_a_user_who_may_list_nothing_loads_no_file_of_a_table(up, tmp_path, stor
 @pytest.mark.parametrize("kind", ["delta", "iceberg"])
 def test_a_tables_file_that_is_written_again_with_the_same_size_has_changed(up, tmp_path, kind):
     cluster, table, sizes = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"price": pa.int64()})), set()
-    folder = tmp_path / ("n/t" if kind == "iceberg" else "delta")
+    folder = tmp_path / "delta"
+
+    def source():
+        return table.metadata_location if kind == "iceberg" else folder
+
     for prices in [[10, 20, 99], [10, 25, 99]]:
         shutil.rmtree(tmp_path / "delta", ignore_errors=True)
         file = write(tmp_path / "delta/data_0.parquet", pa.table({"price": prices}))
@@ -1736,7 +1711,7 @@ def test_a_tables_file_that_is_written_again_with_the_same_size_has_changed(up, 
         else:
             table.current_snapshot() and table.delete()
             table.add_files([str(file)])
-        cluster.run("sync", "t", folder, "--follow-deletions")
+        cluster.run("sync", "t", source(), "--follow-deletions")
         assert column(cluster, "SELECT price FROM t ORDER BY 1") == prices
     assert len(sizes) == 1
     # Later commits, and a checkpoint or a merged manifest, leave it the same file.
@@ -1746,7 +1721,7 @@ def test_a_tables_file_that_is_written_again_with_the_same_size_has_changed(up, 
     else:
         table.transaction().set_properties({"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "1"}).commit_transaction()
         table.append(pa.table({"price": [1]}))
-    cluster.run("sync", "t", folder)
+    cluster.run("sync", "t", source())
     assert column(cluster, "SELECT price FROM t ORDER BY 1") == [1, 10, 25, 99]
 
 
@@ -1801,53 +1776,6 @@ def test_a_page_that_is_no_listing_does_not_end_one(up, store, page):
         refusal = cluster.run("load", "t", "s3://lake/raw", env=through, check=False).stderr
         link.shutdown()
     assert "is no listing" in refusal
-
-
-def test_a_file_that_is_named_like_icebergs_has_no_large_neighbour_listed_to_its_end(up, tmp_path):
-    key, pages = "out/00000-0-0f3c1a52-7b1e-4c55-9a60-3d2f8e6b7c11.parquet", []
-    file = write(tmp_path / "a.parquet", pa.table({"n": [7]})).read_bytes()
-
-    class Store(http.server.BaseHTTPRequestHandler):
-        """Its `logs` has 20 pages."""
-
-        def do_GET(self):
-            asked, body = dict(urllib.parse.parse_qsl(self.path.partition("?")[2])), file
-            if "list-type" in asked:
-                inside = "<CommonPrefixes><Prefix>logs/</Prefix></CommonPrefixes>" * (not asked.get("prefix"))
-                if asked.get("prefix") == "logs/":
-                    pages.append(page := int(asked.get("continuation-token", 0)))
-                    entry = "<Contents><Key>logs/{}</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
-                    inside = "".join(entry.format(page * 1000 + n) for n in range(1000))
-                    inside += f"<NextContinuationToken>{page + 1}</NextContinuationToken>" * (page < 19)
-                body = f"<ListBucketResult>{inside}</ListBucketResult>".encode()
-            first, _, last = self.headers.get("Range", "").removeprefix("bytes=").partition("-")
-            body = body[int(first) : int(last) + 1] if first else body
-            self.send_response(206 if first else 200)
-            self.send_header("Content-Length", len(body))
-            self.send_header("Content-Range", f"bytes {first}-{last}/{len(file)}") if first else None
-            self.end_headers()
-            self.wfile.write(body * (self.command == "GET"))
-
-        do_HEAD = do_GET
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Store) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        variables = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}", "AWS_SKIP_SIGNATURE": "true"}
-        up(SMALL).run("load", "t", f"s3://lake/{key}", env=variables)
-        server.shutdown()
-    assert pages == [0]
-
-
-@pytest.mark.parametrize("name", ["{}-m0.avro", ".{}-m0.avro.crc"], ids=["manifests", "checksums"])
-def test_a_tables_metadata_is_found_behind_a_page_of_other_files(up, store, name):
-    cluster, (s3, variables) = up(SMALL), store
-    file = write(cluster.folder / "a.parquet", pa.table({"n": [7]})).read_bytes()
-    s3.put_object(Bucket="lake", Key="old/files/00000-0-0f3c1a52-7b1e-4c55-9a60-3d2f8e6b7c11.parquet", Body=file)
-    metadata = {"location": "s3://lake/old/t", "properties": {"write.data.path": "s3://lake/old/files"}}
-    s3.put_object(Bucket="lake", Key="old/t/metadata/v1.metadata.json", Body=json.dumps(metadata))
-    for n in range(1000):
-        s3.put_object(Bucket="lake", Key=f"old/t/metadata/{name.format(n)}", Body=b"x")
-    assert "old/t" in cluster.run("load", "t", "s3://lake/old/files", env=variables, check=False).stderr
 
 
 def test_a_load_says_that_an_empty_object_makes_no_column(up, tmp_path):
@@ -1937,12 +1865,14 @@ def test_a_uuid_is_the_same_text_in_a_list_as_in_a_column(up, tmp_path):
     assert (own, json.loads(ids), json.loads(named)) == (id, [id, None], {"k": {"id": id}})
 
 
-@pytest.mark.parametrize("source", ["a.parquet", "n/t"])
-def test_a_load_says_that_it_takes_sixteen_bytes_for_a_uuid(up, tmp_path, source):
+@pytest.mark.parametrize("kind", ["plain", "iceberg"])
+def test_a_load_says_that_it_takes_sixteen_bytes_for_a_uuid(up, tmp_path, kind):
     cluster, rows = up(SMALL), pa.table({"code": pa.array([b"ORDER-2026-00017"], pa.binary(16))})
-    write(tmp_path / "a.parquet", rows), iceberg(tmp_path).create_table("n.t", rows.schema).append(rows)
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    source = table.metadata_location if kind == "iceberg" else write(tmp_path / "a.parquet", rows)
     for flags in [["--type", "code=VARCHAR"], []]:
-        assert "as a UUID" in cluster.run("load", "t", tmp_path / source, *flags).stdout
+        assert "as a UUID" in cluster.run("load", "t", source, *flags).stdout
     assert column(cluster, "SELECT code FROM t") == [str(uuid.UUID(bytes=b"ORDER-2026-00017"))] * 2
 
 

@@ -5,7 +5,6 @@ import http.client
 import http.server
 import json
 import shutil
-import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,11 +12,10 @@ from pathlib import Path
 
 import psycopg
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from harness import Refused, assert_same, eventually
 from test_durability import count
-from test_lake import iceberg, postgres, with_metadata_moved
+from test_lake import postgres
 from test_liveness import Query
 from test_operations import LONG_AGO, RECENT, expire, give_clock
 from test_security import ask, stream_of, with_payroll
@@ -292,72 +290,6 @@ def test_an_earlier_releases_restore_gets_past_a_retention_with_no_unit(up):
     assert cluster.sql("SELECT x FROM b") == [[1]]
 
 
-@pytest.mark.parametrize("files", ["n/t/files", "elsewhere", pytest.param("far/elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
-def test_the_files_of_an_iceberg_table_are_refused_outside_its_data_folder_too(up, tmp_path, files):
-    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
-    home = tmp_path / ("a/b/c" if files.startswith("far") else "")
-    home.mkdir(parents=True, exist_ok=True)
-    table = iceberg(home).create_table("n.t", old.schema, properties={"write.data.path": f"file://{tmp_path}/{files}"})
-    table.append(old), table.overwrite(new)
-    assert len(list(tmp_path.glob(f"{files}/*.parquet"))) == 2
-    if cluster.run("load", "t", tmp_path / f"{files}/*.parquet", check=False).returncode == 0:
-        rows = cluster.sql("SELECT n FROM t")
-        expect(rows == [[7]], rows)
-
-
-@pytest.mark.xfail(raises=StillOpen)
-def test_an_iceberg_folder_whose_metadata_has_moved_out_of_it_is_not_loaded_as_it_was(up, tmp_path):
-    cluster = up("--workers 1")
-    with_metadata_moved(tmp_path, "elsewhere")
-    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
-        rows = cluster.sql("SELECT n FROM t ORDER BY n")
-        expect(rows == [[2], [3]], rows)
-
-
-@pytest.mark.parametrize("metadata", ["n/t/meta", "n/t", "n/t/a/b", "n/t/data/meta", "elsewhere", pytest.param("a/b/c/elsewhere", marks=pytest.mark.xfail(raises=StillOpen))])
-def test_the_files_of_an_iceberg_table_are_refused_wherever_its_metadata_lies(up, tmp_path, metadata):
-    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
-    table = iceberg(tmp_path).create_table("n.t", old.schema, properties={"write.metadata.path": f"file://{tmp_path}/{metadata}"})
-    table.append(old), table.overwrite(new)
-    for source in ["n/t/data", "n/t/**/*.parquet"]:
-        refusal = cluster.run("load", "t", tmp_path / source, check=False).stderr
-        expect("an Iceberg table" in refusal, refusal)
-    cluster.run("load", "u", table.metadata_location)
-    assert cluster.sql("SELECT n FROM u") == [[7]]
-
-
-@pytest.mark.parametrize("metadata, files", [("meta", "files"), ("", "files"), ("a/b", "c/d"), ("meta", ""), ("files/meta", "files")])
-def test_the_files_of_an_iceberg_table_are_refused_if_it_has_moved_both_them_and_its_metadata(up, tmp_path, metadata, files):
-    cluster, old, new = up("--workers 1"), pa.table({"n": [1]}), pa.table({"n": [7]})
-    paths = {f"write.{kind}.path": f"file://{tmp_path / 'n/t' / to}" for kind, to in [("metadata", metadata), ("data", files)]}
-    table = iceberg(tmp_path).create_table("n.t", old.schema, properties=paths)
-    table.append(old), table.overwrite(new)
-    shutil.copytree(tmp_path / "n/t", tmp_path / "copy")
-    for source in ["n/t", f"n/t/{files}/*.parquet", "copy/**/*.parquet"]:
-        assert "its current .metadata.json" in cluster.run("load", "t", tmp_path / source, check=False).stderr
-    cluster.run("load", "u", table.metadata_location)
-    assert cluster.sql("SELECT n FROM u") == [[7]]
-    # A file that was copied out of it is a plain one, whatever its name and its neighbours.
-    (tmp_path / "n/t2").mkdir()
-    shutil.copy(next(iter(table.scan().plan_files())).file.file_path.removeprefix("file://"), tmp_path / "n/t2")
-    cluster.run("load", "t", tmp_path / "n/t2")
-    assert cluster.sql("SELECT n FROM t") == [[7]]
-
-
-@pytest.mark.xfail(raises=StillOpen)
-def test_an_iceberg_folder_is_not_loaded_as_a_commit_that_its_catalog_refused_would_have_left_it(up, tmp_path):
-    cluster = up("--workers 1")
-    table = iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
-    table.append(pa.table({"n": [1]}))
-    with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog:
-        catalog.execute("CREATE TRIGGER busy BEFORE UPDATE ON iceberg_tables BEGIN SELECT RAISE(ABORT, 'busy'); END")
-    with pytest.raises(Exception, match="busy"):
-        table.overwrite(pa.table({"n": [99]}))
-    if cluster.run("load", "t", tmp_path / "n/t", check=False).returncode == 0:
-        rows = cluster.sql("SELECT n FROM t")
-        expect(rows == [[1]], rows)
-
-
 def test_a_history_whose_columns_an_earlier_release_let_be_dropped_is_restored_under_another_name(up):
     cluster, restored = up("--workers 1"), up("--workers 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS x"), cluster.sql("CREATE TABLE stand_in AS SELECT 'SELECT 1' AS statement")
@@ -370,16 +302,6 @@ def test_a_history_whose_columns_an_earlier_release_let_be_dropped_is_restored_u
     sql = 'SELECT statement FROM "query_history (restored)"'
     assert (restored.sql(sql), restored.sql("SELECT x FROM t")) == ([["SELECT 1"]], [[1]])
     assert "forbidden" in ask(restored, sql, restored.tokens["reader"])
-
-
-def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(up, tmp_path):
-    cluster, lake = up("--workers 1"), tmp_path / "lake"
-    (lake / "files").mkdir(parents=True), (lake / "metadata").mkdir()
-    pq.write_table(pa.table({"n": [7]}), lake / "files/a.parquet")
-    (lake / "metadata/a.metadata.json").write_text("{}")
-    iceberg(lake / "metadata").create_table("n.t", pa.schema({"n": pa.int64()})).append(pa.table({"n": [1]}))
-    cluster.run("load", "t", lake / "files")
-    assert cluster.sql("SELECT n FROM t") == [[7]]
 
 
 def test_renaming_a_column_of_the_table_that_a_view_filters_by_does_not_widen_it(up):

@@ -10,7 +10,9 @@
 //!
 //! Everything here blocks, and must not be called on a thread that runs async tasks.
 
+mod deleted;
 mod list;
+mod name_mapping;
 mod object;
 mod odd_keys;
 mod options;
@@ -18,6 +20,7 @@ mod read;
 mod reading;
 mod store;
 mod survey;
+mod table_file;
 
 use ballpark_error::Error;
 

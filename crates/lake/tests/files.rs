@@ -406,7 +406,7 @@ fn the_ranges_of_a_file_have_each_of_its_live_rows_once() {
     std::fs::write(dir.path().join("b.parquet"), writer.into_inner().unwrap()).unwrap();
 
     let mut listing = list(&[dir.path().display().to_string()], &Options::default()).unwrap();
-    listing.files[1].deleted = vec![0, 69, 70, 999];
+    listing.files[1].deleted = [0, 69, 70, 999].into_iter().collect();
     let reading = survey(&listing, &listing.files, &Options::default(), None, Depth::Sample).unwrap().reading;
     let live = (0..1000).chain((1..69).chain(71..999)).collect::<Vec<i64>>();
     for (bytes, least_ranges_with_rows) in [(1 << 20, 2), (3000, 4), (100, 16)] {

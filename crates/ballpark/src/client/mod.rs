@@ -77,9 +77,16 @@ pub enum Command {
     /// again. Queries and loads carry on while the stored rows are split
     Grow { partitions: u32 },
     /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
-    Backup { dir: PathBuf },
+    Backup {
+        #[arg(value_parser = local_folder)]
+        dir: PathBuf,
+    },
     /// Load the tables of a backup: those named, or all
-    Restore { dir: PathBuf, tables: Vec<String> },
+    Restore {
+        #[arg(value_parser = local_folder)]
+        dir: PathBuf,
+        tables: Vec<String>,
+    },
     /// Issue a token and print it. To revoke one, delete its line from the file
     Token {
         /// Whose it is. Queries belong to this name
@@ -138,4 +145,14 @@ impl Command {
             }
         }
     }
+}
+
+/// A backup to `s3://lake/backup` would otherwise seem to succeed, and lie in a local folder called `s3:`.
+fn local_folder(text: &str) -> Result<PathBuf, &'static str> {
+    if ballpark_lake::is_remote(text) {
+        return Err(
+            "a backup is a folder on this machine; copy it to or from a bucket with the store's own tools",
+        );
+    }
+    Ok(text.into())
 }

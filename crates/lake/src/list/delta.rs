@@ -7,15 +7,16 @@ use ballpark_error::{Error, Result};
 use delta_kernel::Snapshot;
 use delta_kernel::engine::arrow_conversion::TryFromKernel;
 use delta_kernel::scan::state::ScanFile;
-use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::table_features::{ColumnMappingMode, TableFeature};
 use delta_kernel_default_engine::DefaultEngineBuilder;
+use itertools::Itertools;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use percent_encoding::percent_decode_str;
 use url::Url;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{Declared, File, Listing, STAMP_MARK, folder};
 use crate::bad_file;
@@ -23,6 +24,7 @@ use crate::store::{is_remote, split, store_of, without_secrets};
 
 /// A log has the first until it is shortened, and by then the second.
 pub const FIRST_FILES: [&str; 2] = ["00000000000000000000.json", "_last_checkpoint"];
+const PHYSICAL_NAME: &str = "delta.columnMapping.physicalName";
 
 pub fn is_at(place: &str) -> Result<bool> {
     folder::has_files(&format!("{place}/_delta_log"))
@@ -43,11 +45,12 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let scan = snapshot.clone().scan_builder().build().map_err(unreadable)?;
 
     let mut declared = Vec::new();
-    let mode = snapshot.table_properties().column_mapping_mode.unwrap_or(ColumnMappingMode::None);
+    let fields: Vec<_> =
+        snapshot.schema().fields().map(Field::try_from_kernel).try_collect().map_err(unreadable)?;
+    let mode = mapping_mode(&snapshot, &fields)?;
     let is_mapped = mode != ColumnMappingMode::None;
-    for column in snapshot.schema().fields() {
-        let field = Field::try_from_kernel(column).map_err(unreadable)?;
-        let physical = field.metadata().get("delta.columnMapping.physicalName").filter(|_| is_mapped);
+    for field in &fields {
+        let physical = field.metadata().get(PHYSICAL_NAME).filter(|_| is_mapped);
         if is_mapped && field.data_type().is_nested() {
             let message =
                 format!("column {:?} is nested, which cannot be read with column mapping", field.name());
@@ -66,7 +69,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             // Under mapping by name, any ids in the files are those of whoever wrote them first.
             id: id.filter(|_| mode == ColumnMappingMode::Id),
             inner: None,
-            paths: None,
+            mapping: None,
         });
     }
 
@@ -74,30 +77,57 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     for files in scan.scan_metadata(&engine).map_err(unreadable)? {
         found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(unreadable)?;
     }
+    let partition_names = snapshot.table_configuration().metadata().partition_columns();
+    let is_partition =
+        |column: &&Declared| partition_names.iter().any(|it| it.eq_ignore_ascii_case(&column.name));
+    let partitioning = declared.iter().filter(is_partition).collect_vec();
     let mut files = Vec::new();
     for ScanFile { path, size, modification_time, dv_info, partition_values, .. } in found {
         let mut deleted = dv_info.get_row_indexes(&engine, &root).map_err(unreadable)?.unwrap_or_default();
         deleted.sort_unstable();
-        let marks: Vec<u8> = deleted.iter().flat_map(|row| row.to_le_bytes()).collect();
+        let mut marks = Xxh3::new();
+        deleted.iter().for_each(|row| marks.update(&row.to_le_bytes()));
         // The log writes a NULL partition as empty, or leaves it out.
-        let partitioning =
-            declared.iter().filter(|it| scan.physical_schema().field(&it.name_in_files).is_none());
-        let constants = partitioning.map(|column| {
-            let value = partition_values.get(&column.name_in_files).filter(|value| !value.is_empty());
-            (column.name.clone(), value.cloned())
+        let constants = partitioning.iter().map(|column| {
+            let entry =
+                partition_values.iter().find(|(name, _)| name.eq_ignore_ascii_case(&column.name_in_files));
+            (column.name.clone(), entry.map(|(_, value)| value.clone()).filter(|value| !value.is_empty()))
         });
         files.push(File {
             place: place_of(&folder.join(&path).map_err(unreadable)?)?,
             bytes: size as u64,
-            version: format!("{size}-{:x}{STAMP_MARK}{modification_time}", xxh3_64(&marks)),
+            version: format!("{size}-{:x}{STAMP_MARK}{modification_time}", marks.digest()),
             constants: constants.collect(),
-            deleted,
+            deleted: deleted.into_iter().collect(),
             ..File::default()
         });
     }
     listing.notes.push(format!("{place} is a Delta table, at version {}.", snapshot.version()));
     listing.declared = Some(declared);
     listing.add_of_table(place, files)
+}
+
+/// Spark takes the mode in any case of letters, while the kernel takes all but lower case for no mapping.
+fn mapping_mode(snapshot: &Snapshot, fields: &[Field]) -> Result<ColumnMappingMode> {
+    let table = snapshot.table_configuration();
+    let Some(named) = table.metadata().configuration().get("delta.columnMapping.mode") else {
+        return Ok(ColumnMappingMode::None);
+    };
+    let unknown = |_| unreadable(format!("its mode of column mapping, {named:?}, is unknown"));
+    let mode = named.to_lowercase().parse().map_err(unknown)?;
+    if mode == ColumnMappingMode::None
+        || table.protocol().min_reader_version() == 2
+        || table.is_feature_supported(&TableFeature::ColumnMapping)
+    {
+        return Ok(mode);
+    }
+    // Some writers go by the property and some by the protocol, so the files may have either name of a column.
+    if fields.iter().any(|field| field.metadata().get(PHYSICAL_NAME).is_some_and(|it| it != field.name())) {
+        return Err(unreadable(
+            "it sets delta.columnMapping.mode, which its protocol does not allow; upgrade its protocol, or unset that",
+        ));
+    }
+    Ok(ColumnMappingMode::None)
 }
 
 fn root_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Url)> {

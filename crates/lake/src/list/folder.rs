@@ -12,13 +12,11 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::object::local_version;
 use crate::odd_keys::is_odd;
-use crate::store::{failure, if_readable, is_remote, split, store_of, wait};
+use crate::store::{failure, is_remote, split, store_of, wait};
 use crate::{File, bad_file};
 
 /// Links can make a circle of folders.
 const MOST_DEPTH: usize = 32;
-/// How many keys a store lists at a time.
-const PAGE: usize = 1000;
 
 pub enum Found {
     File(File),
@@ -152,27 +150,8 @@ pub fn has_files(folder: &str) -> Result<bool> {
     wait(store.list(Some(&key)).next()).transpose().map(|first| first.is_some()).map_err(failure)
 }
 
-/// Whether the folder has any of these files. One that may be read is found even if the folder may not be listed.
-pub fn has_any(folder: &str, names: &[&str]) -> Result<bool> {
-    for name in names {
-        if let Some(Found::File(_)) = if_readable(find(&format!("{folder}/{name}")))? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 pub fn all_under(folder: &str) -> Result<Vec<File>> {
     under(folder, &|_| true)
-}
-
-/// The files under a folder, but for those in one of its own folders, and in any that may not be listed.
-pub fn all_beside(folder: &str, left_out: &str) -> Result<Vec<File>> {
-    let (mut files, names) = if_readable(children(folder))?.unwrap_or_default();
-    for name in names.iter().filter(|name| *name != left_out) {
-        files.extend(if_readable(all_under(&format!("{folder}/{name}")))?.unwrap_or_default());
-    }
-    Ok(files)
 }
 
 /// The files that lie right in a folder, and the names of the folders that do.
@@ -194,26 +173,6 @@ pub fn children(folder: &str) -> Result<(Vec<File>, Vec<String>)> {
         }
     }
     Ok((files, names))
-}
-
-/// As [`children`], but a folder of a store that begins with a whole page of its own files is not listed further,
-/// unless one of those is of interest.
-pub fn first_children(
-    folder: &str,
-    is_of_interest: impl Fn(&str) -> bool,
-) -> Result<(Vec<File>, Vec<String>)> {
-    if is_remote(folder) {
-        let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
-        let first = store.list(Some(&key)).take(PAGE).map_ok(|object| remote(bucket, object));
-        let first: Vec<_> = wait(first.try_collect()).map_err(failure)?;
-        if first.len() == PAGE
-            && first.iter().all(|file| file.place == folder || super::parent(&file.place) == Some(folder))
-            && !first.iter().any(|file| is_of_interest(&file.place))
-        {
-            return Ok((first, Vec::new()));
-        }
-    }
-    children(folder)
 }
 
 /// It may leave out the paths that are not wanted, and all below them.

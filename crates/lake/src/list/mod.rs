@@ -1,6 +1,7 @@
 //! From what a user named to the files that hold its rows.
 
 mod delta;
+mod enclosing;
 mod folder;
 mod iceberg;
 mod stream;
@@ -17,10 +18,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::folder::Found;
-use crate::store::{if_readable, is_remote, is_same_bucket, without_secrets};
+use crate::deleted::DeletedRows;
+use crate::name_mapping::MappedField;
+use crate::store::{is_remote, is_same_bucket, without_secrets};
 use crate::{Options, bad_file};
 
 const MOST_RANGES: u64 = 1024;
+/// A group of files is described in one request, and a coordinator takes none over 64 MiB.
+const ENOUGH_DESCRIPTION_BYTES: usize = 24 << 20;
 /// Comes before the part of a version that earlier releases did not record.
 pub(crate) const VERSION_MARK: char = '@';
 /// Comes before the last part of the version of a table's file, which tells it from an earlier file of its name and size.
@@ -46,8 +51,7 @@ pub struct File {
     /// The ids of the columns that it must have. Iceberg lets a file lack one that it is partitioned by, and keeps the value elsewhere.
     #[serde(default)]
     pub partitioned_by: Vec<i32>,
-    /// The indexes of the rows that its table has deleted, ascending.
-    pub deleted: Vec<u64>,
+    pub deleted: DeletedRows,
     /// Read only the row groups that start within these bytes. Text has one, which starts at 0.
     pub range: Option<Range<u64>>,
 }
@@ -62,9 +66,9 @@ pub(crate) struct Declared {
     pub id: Option<i32>,
     /// The name of each field inside it, by id, if the table goes by those.
     pub inner: Option<BTreeMap<i32, String>>,
-    /// The same fields by their paths, as `items.price`, for files that have no ids.
+    /// Its entry in an Iceberg table's name mapping, for files that have no ids.
     #[serde(default)]
-    pub paths: Option<Vec<String>>,
+    pub mapping: Option<MappedField>,
 }
 
 #[derive(Default)]
@@ -72,6 +76,8 @@ pub struct Listing {
     pub files: Vec<File>,
     /// What the user should be told.
     pub notes: Vec<String>,
+    /// The folder of an Iceberg table, which its source need not name.
+    pub table_folder: Option<String>,
     pub(crate) declared: Option<Vec<Declared>>,
     /// The name of each of a table's fields, by an id that it keeps for life.
     fields: BTreeMap<i32, String>,
@@ -105,20 +111,34 @@ impl File {
         self.range.as_ref().map_or(self.bytes, |range| range.end.min(self.bytes).saturating_sub(range.start))
     }
 
-    /// The files in order, cut wherever a group has come to `enough` bytes.
+    /// About how much room it takes in a request.
+    fn description_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 200;
+        FIXED_BYTES + self.place.len() + self.deleted.packed_bytes()
+    }
+
+    /// The files in order, cut wherever a group has come to `enough` bytes, or fills a request.
     pub fn in_groups(files: &[Self], enough: u64) -> Vec<Vec<Self>> {
-        let mut bytes = 0u64;
+        let (mut bytes, mut described) = (0u64, 0);
         let fills_group = |file: &Self| {
-            bytes = Some(bytes.saturating_add(file.bytes_in_range()))
-                .filter(|&bytes| bytes < enough)
-                .unwrap_or(0);
-            bytes == 0
+            bytes = bytes.saturating_add(file.bytes_in_range());
+            described += file.description_bytes();
+            let is_full = bytes >= enough || described >= ENOUGH_DESCRIPTION_BYTES;
+            if is_full {
+                (bytes, described) = (0, 0);
+            }
+            is_full
         };
         files.split_inclusive(fills_group).map(Vec::from).collect()
     }
 }
 
 impl Declared {
+    /// An Iceberg column's name says nothing of which field of a file is its own, while a Delta column's name in files never changes.
+    pub fn goes_only_by_id(&self) -> bool {
+        self.inner.is_some()
+    }
+
     pub fn field(&self) -> Field {
         Field::new(&self.name, self.data_type.clone(), true)
     }
@@ -148,6 +168,16 @@ pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
         listing
             .notes
             .push(format!("{twice} is named more than once, and is loaded as often as it is named."));
+    }
+    let mut constants = listing.files.iter().flat_map(|file| &file.constants);
+    if !listing.is_table()
+        && options.nulls.is_empty()
+        && let Some((name, _)) = constants.find(|(_, value)| value.as_deref() == Some("NULL"))
+    {
+        let advice = "--null NULL reads it as a missing value";
+        listing
+            .notes
+            .push(format!("In a column of texts, the folder {name}=NULL gives the text NULL; {advice}."));
     }
     Ok(listing)
 }
@@ -221,14 +251,19 @@ impl Listing {
         let place = match source.split_once("://") {
             _ if source == "-" => return self.add_copy("standard input", std::io::stdin().lock()),
             Some(("http" | "https", _)) => return self.download(source, options),
+            Some(("iceberg+http" | "iceberg+https", _)) => {
+                return iceberg::list_by_catalog(&source["iceberg+".len()..], self);
+            }
             Some(("file", path)) => absolute(path)?,
             Some(_) if is_remote(source) => source.into(),
-            Some(_) => return Err(bad_file("only s3://, gs://, az:// and https:// can be read")),
+            Some(_) => {
+                return Err(bad_file("only s3://, gs://, az://, https:// and iceberg+https:// can be read"));
+            }
             None => absolute(source)?,
         };
         let place = place.trim_end_matches('/');
         if iceberg::metadata_stem(place).is_some() && options.format.is_none() {
-            return iceberg::list(place, self);
+            return iceberg::list_by_file(place, self);
         }
         let found = match folder::find(place)? {
             // An object may have the name of a folder.
@@ -243,14 +278,14 @@ impl Listing {
                 return delta::list(place, self);
             }
             Found::Folder if options.format.is_none() && iceberg::is_at(place)? => {
-                return iceberg::list(&iceberg::newest_metadata(place)?, self);
+                return iceberg::list_by_hint(place, self);
             }
             Found::Folder => self.search(place.into(), None)?,
             Found::Pattern(base, pattern) => self.search(base, Some(pattern))?,
             Found::File(file) => vec![file],
         };
         if options.format.is_none() {
-            refuse_parts_of_tables(&files, place, &self.logged)?;
+            enclosing::require_no_table(&files, place, &self.logged)?;
         }
         if !options.ignore_folders {
             files.iter_mut().try_for_each(name_constants)?;
@@ -263,84 +298,6 @@ impl Listing {
 fn absolute(path: &str) -> Result<String> {
     let path = std::path::absolute(path).map_err(bad_file)?.into_os_string();
     path.into_string().map_err(|_| bad_file("its path is not UTF-8; rename it"))
-}
-
-/// A table's folder also holds the files that it has replaced, and rows that it has deleted. Only its log can tell.
-fn refuse_parts_of_tables(files: &[File], source: &str, logged: &HashSet<String>) -> Result<()> {
-    // A bucket may have thousands of partitions, and those under the source have been listed already.
-    let is_known_plain = |folder: &str| {
-        let is_partition = folder.rsplit('/').next().is_some_and(|name| name.contains('='));
-        is_partition && is_remote(folder) && !source.starts_with(folder) && !logged.contains(folder)
-    };
-    // A link may lead into a table from outside.
-    let local = files.iter().filter(|file| !is_remote(&file.place));
-    let real =
-        local.filter_map(|file| std::fs::canonicalize(&file.place).ok()?.into_os_string().into_string().ok());
-    let real = real.collect_vec();
-    let places =
-        files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
-    // Many a folder is called `data`, and its neighbours may be large.
-    let may_be_icebergs = places.clone().any(|place| iceberg::is_named_as_data(place));
-    let surely_icebergs =
-        places.clone().filter(|place| iceberg::is_surely_named_as_data(place)).collect_vec();
-    let refusal = |kind: &str, advice: &str| {
-        Err(bad_file(format!(
-            "these are files of {kind} table, and may hold rows that it has deleted; {advice}, \
-             or give --format parquet to take the files as they are"
-        )))
-    };
-    // Whoever may read a file may not be allowed to list its neighbours.
-    let is_so = |look: Result<bool>| if_readable(look).map(Option::unwrap_or_default);
-    for root in
-        places.flat_map(|place| folders_above(place)).filter(|folder| !is_known_plain(folder)).unique()
-    {
-        let (kind, table) = match root.strip_suffix("/data") {
-            _ if has_log(&format!("{root}/_delta_log"), &delta::FIRST_FILES)? => ("a Delta", root),
-            // If its metadata may not be listed, the names of the files must do.
-            Some(table) if if_readable(iceberg::is_at(table))?.unwrap_or(!surely_icebergs.is_empty()) => {
-                ("an Iceberg", table)
-            }
-            Some(table) if may_be_icebergs && is_so(iceberg::has_metadata_near(table))? => {
-                return refusal(
-                    "an Iceberg",
-                    &format!("load its current .metadata.json file, under {table}"),
-                );
-            }
-            // With `write.data.path` its files may be in any folder.
-            _ if is_so(iceberg::has_rows_at(root))? => ("an Iceberg", root),
-            _ if has_log(&format!("{root}/.hoodie"), &["hoodie.properties"])? => ("a Hudi", root),
-            _ if logged.contains(root) => ("a Delta or Hudi", root),
-            _ => continue,
-        };
-        return refusal(kind, &format!("load {table} by itself (Delta and Iceberg)"));
-    }
-    let mut neighbours = iceberg::Neighbours::default();
-    for root in surely_icebergs
-        .iter()
-        .flat_map(|place| folders_above(place))
-        .filter(|folder| !is_known_plain(folder))
-        .unique()
-    {
-        neighbours.search(root)?;
-    }
-    match surely_icebergs.iter().find_map(|place| neighbours.owner_of(place)) {
-        Some(folder) => {
-            refusal("an Iceberg", &format!("load its current .metadata.json file, under {folder}"))
-        }
-        None => Ok(()),
-    }
-}
-
-/// A log that may not be listed is sought by the files that it usually has.
-fn has_log(log: &str, usual: &[&str]) -> Result<bool> {
-    match if_readable(folder::has_files(log))? {
-        Some(is_there) if is_there || is_remote(log) => Ok(is_there),
-        _ => folder::has_any(log, usual),
-    }
-}
-
-fn folders_above(place: &str) -> impl Iterator<Item = &str> {
-    std::iter::successors(parent(place), |folder| parent(folder))
 }
 
 /// Whoever wrote a table's log must not choose what else is read with the user's rights.
@@ -375,7 +332,7 @@ fn name_constants(file: &mut File) -> Result<()> {
         }
     }
     for (name, value) in folders.into_iter().filter_map(|it| it.split_once('=')) {
-        let is_null = ["__HIVE_DEFAULT_PARTITION__", "NULL"].contains(&value);
+        let is_null = value == "__HIVE_DEFAULT_PARTITION__";
         if !name.is_empty() {
             constants.push((decoded(name)?, (!is_null).then(|| decoded(value)).transpose()?));
         }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::{File, Listing, name_constants};
 use crate::object::CHECKED_BLOCK;
-use crate::store::without_secrets;
+use crate::store::{causes, without_secrets};
 use crate::{Options, bad_file};
 
 /// For how long a server may send nothing.
@@ -20,8 +20,7 @@ impl Listing {
     pub(super) fn download(&mut self, url: &str, options: &Options) -> Result<()> {
         let failed = |error: reqwest::Error| {
             let error = error.without_url();
-            let cause =
-                std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()).last();
+            let cause = causes(&error).last();
             bad_file(format!("it could not be downloaded: {}", cause.unwrap_or(&error)))
         };
         let client = reqwest::blocking::Client::builder().timeout(SILENCE).build().map_err(Error::bug)?;

@@ -1,5 +1,6 @@
 //! Reading one file, a few megabytes at a time.
 
+mod calendar;
 pub(crate) mod csv;
 mod footer;
 pub(crate) mod json;

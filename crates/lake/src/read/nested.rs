@@ -18,6 +18,7 @@ use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
 use ballpark_storage::{convert, disguise_of, stored_type, undictionary, widens};
 
+use super::calendar::Calendar;
 use super::values;
 use crate::options::Source;
 use crate::reading::{Column, Origin};
@@ -115,7 +116,7 @@ impl Leaf {
         Err(Error::user("schema_mismatch", message))
     }
 
-    pub fn read(&self, root: &ArrayRef, column: &Column) -> Result<ArrayRef> {
+    pub fn read(&self, root: &ArrayRef, column: &Column, calendar: Calendar) -> Result<ArrayRef> {
         let mut values = root.clone();
         for &at in &self.path {
             let field = values.as_struct().column(at);
@@ -128,7 +129,7 @@ impl Leaf {
         if self.data_type.is_nested() && *values.data_type() != self.data_type {
             values = make_array(renamed(values.to_data(), &self.data_type)?);
         }
-        let values = plain(&values)?;
+        let values = plain(&calendar.to_gregorian(values, column)?)?;
         let converted = match column.origin {
             Origin::Named => convert_as_named(&values, column),
             _ => convert(&values, &column.data_type).map_err(|error| match column.data_type {
@@ -241,6 +242,7 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// Arrow would write NaN and infinity as null. Here they are strings, which cast back. For a date or a time that it
 /// cannot write it would write its error, so such a one is refused. A UUID is written as in a column of its own.
+/// Arrow refuses a map whose keys are not texts, and here they are written as texts.
 #[derive(Debug)]
 struct Items;
 
@@ -248,16 +250,30 @@ struct FloatEncoder(ArrayRef);
 
 struct UuidEncoder<'a>(&'a FixedSizeBinaryArray);
 
+struct MapEncoder<'a> {
+    offsets: &'a [i32],
+    keys: NullableEncoder<'a>,
+    values: NullableEncoder<'a>,
+}
+
 impl EncoderFactory for Items {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         values: &'a dyn Array,
-        _: &'a EncoderOptions,
+        options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         if values.data_type().is_temporal() {
             let formatter = ArrayFormatter::try_new(values, &FormatOptions::new())?;
             (0..values.len()).try_for_each(|row| formatter.value(row).write(&mut String::new()))?;
+        }
+        if let Some(map) = values.as_map_opt().filter(|map| !map.key_type().is_string()) {
+            let encoder = Box::new(MapEncoder {
+                offsets: map.value_offsets(),
+                keys: make_encoder(field, map.keys(), options)?,
+                values: make_encoder(field, map.values(), options)?,
+            });
+            return Ok(Some(NullableEncoder::new(encoder, values.nulls().cloned())));
         }
         if *values.data_type() == UUID {
             let encoder = Box::new(UuidEncoder(values.as_fixed_size_binary()));
@@ -280,5 +296,26 @@ impl Encoder for FloatEncoder {
 impl Encoder for UuidEncoder<'_> {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
         out.extend(format!("\"{}\"", uuid_text(self.0.value(row))).bytes());
+    }
+}
+
+impl Encoder for MapEncoder<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let entries = self.offsets[row] as usize..self.offsets[row + 1] as usize;
+        out.push(b'{');
+        for entry in entries.clone() {
+            if entry > entries.start {
+                out.push(b',');
+            }
+            let start = out.len();
+            self.keys.encode(entry, out);
+            if out[start] != b'"' {
+                let key = serde_json::Value::from(String::from_utf8_lossy(&out.split_off(start)));
+                out.extend(key.to_string().bytes());
+            }
+            out.push(b':');
+            if self.values.is_null(entry) { out.extend(b"null") } else { self.values.encode(entry, out) }
+        }
+        out.push(b'}');
     }
 }

@@ -7,15 +7,15 @@ use std::thread;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, rows_within};
 use itertools::Itertools;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::arrow::{PARQUET_FIELD_ID_META_KEY, ProjectionMask};
 use parquet::basic::Type;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::Int96Type;
@@ -25,81 +25,68 @@ use parquet::file::metadata::{FooterTail, ParquetMetaDataReader, RowGroupMetaDat
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::calendar::Calendar;
 use super::nested::{Leaf, leaves};
 use super::pages::Chunks;
 use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD, footer};
+use crate::deleted::DeletedRows;
 use crate::list::Declared;
+use crate::name_mapping::{id_of, unmatched, with_ids};
 use crate::object::Object;
 use crate::reading::{Assembly, Origin};
-use crate::{File, Reading, bad_file};
+use crate::{File, Reading, bad_file, table_file};
 
 pub(super) const MOST_READERS: usize = 8;
 
 pub struct ParquetFile {
     chunks: Chunks,
     footer: ArrowReaderMetadata,
+    /// The top-level fields, with any ids that their table's name mapping gives them.
+    fields: Fields,
 }
 
 /// A leaf, the index of its top-level field, and the column that it fills.
 pub type Bound = (Leaf, usize, usize);
 
 impl ParquetFile {
-    pub fn open(object: &Arc<Object>) -> Result<Self> {
+    pub fn open(object: &Arc<Object>, file: &File, reading: &Reading) -> Result<Self> {
         let footer = read_footer(&Chunks::new(object, &[]))?;
         let groups = footer.metadata().row_groups();
         let rows = footer.metadata().file_metadata().num_rows();
         if groups.iter().map(|group| i128::from(group.num_rows())).sum::<i128>() != rows.into() {
             return Err(bad_file("its footer contradicts itself on the number of rows; write it again"));
         }
-        Ok(Self { chunks: Chunks::new(object, groups), footer: in_safer_types(footer)? })
-    }
-
-    /// Files that were adopted by a table, and not written by it, have no field ids. A column that has since been renamed, or
-    /// that only their folders had, would be read as NULL.
-    pub fn require_declared(&self, declared: &[Declared], file: &File) -> Result<()> {
-        let fields = self.footer.schema().fields();
-        let is_unknown = |field: &&FieldRef| {
-            id_of(field).is_none() && declared.iter().all(|it| it.id.is_some() && !is_declared_as(field, it))
-        };
-        let is_missing = |it: &&Declared| {
-            it.id.is_some_and(|id| file.partitioned_by.contains(&id))
-                && !fields.iter().any(|field| is_declared_as(field, it))
-        };
-        let refusal = match (fields.iter().find(is_unknown), declared.iter().find(is_missing)) {
-            (Some(field), _) => {
-                format!("it has no field ids, so column {:?} cannot be matched", field.name())
-            }
-            (_, Some(column)) => format!("it lacks column {:?}, which it is partitioned by", column.name),
-            _ => return Ok(()),
-        };
-        Err(bad_file(format!("{refusal}; have its table rewrite it")))
+        let (chunks, footer) = (Chunks::new(object, groups), in_safer_types(footer)?);
+        let mut fields = footer.schema().fields().clone();
+        if let Some(declared) = &reading.declared {
+            fields = matched_to_table(fields, declared, file)?;
+        } else if reading.options.format.is_none() {
+            table_file::require_plain(file.name(), footer.metadata().file_metadata(), &fields)?;
+        }
+        Ok(Self { chunks, footer, fields })
     }
 
     /// Each with the index of its top-level field.
     pub fn leaves(&self, reading: &Reading) -> Result<Vec<(Leaf, usize)>> {
         let (keeps_whole, mut all) = (|name: &str| reading.keeps_whole(name), Vec::new());
-        for (root, field) in self.footer.schema().fields().iter().enumerate() {
+        for (root, field) in self.fields.iter().enumerate() {
             let declared =
                 reading.declared.as_ref().map(|all| all.iter().find(|it| is_declared_as(field, it)));
-            let (name, inner, paths) = match declared {
-                None => (field.name(), None, None),
-                Some(Some(column)) => (&column.name, column.inner.as_ref(), column.paths.as_ref()),
+            let (name, inner) = match declared {
+                None => (field.name(), None),
+                Some(Some(column)) => (&column.name, column.inner.as_ref()),
                 // A column that its table no longer declares has been dropped.
                 Some(None) => continue,
             };
             // So has a field inside one.
-            let name_now = |field: &Field| match inner.zip(id_of(field)) {
-                Some((names, id)) => names.get(&id).cloned(),
+            let name_now = |field: &Field| match inner {
+                Some(names) => names.get(&id_of(field)?).cloned(),
                 None => Some(field.name().clone()),
             };
-            let key_now = |outer: &str, field: &Field| match paths.filter(|_| id_of(field).is_none()) {
-                Some(paths) => {
-                    paths.contains(&format!("{outer}.{}", field.name())).then(|| field.name().clone())
-                }
-                None => name_now(field).filter(|now| [now, &as_in_avro(now)].contains(&field.name())),
-            };
+            let key_now =
+                |field: &Field| name_now(field).filter(|now| [now, &as_in_avro(now)].contains(&field.name()));
             for mut leaf in leaves(&field.as_ref().clone().with_name(name), &keeps_whole, &name_now) {
-                if let Some(keyed) = with_keys_now(&leaf.data_type, &leaf.name, &key_now) {
+                if let Some(keyed) = with_keys_now(&leaf.data_type, &key_now) {
                     leaf.data_type = keyed;
                 } else if reading.options.target(&leaf.name).is_some() {
                     let (name, advice) =
@@ -211,6 +198,10 @@ impl ParquetFile {
         Ok(Batches {
             assembly,
             bound,
+            calendars: roots
+                .iter()
+                .map(|&root| Calendar::of(self.footer.metadata().file_metadata(), root))
+                .collect(),
             roots,
             decoded,
             unsent: Vec::new(),
@@ -236,38 +227,51 @@ pub fn bind(mut leaves: Vec<(Leaf, usize)>, file: &File, reading: &Reading) -> R
     wanted.map(|bound| bound.0.require_fit(&reading.columns[bound.2]).map(|()| bound)).collect()
 }
 
-fn id_of(field: &Field) -> Option<i32> {
-    field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+/// Files that a table has adopted, and not written, have no field ids. Such a file is refused if a column that has since
+/// been renamed, or that only its folder had, would be read as NULL.
+fn matched_to_table(mut fields: Fields, declared: &[Declared], file: &File) -> Result<Fields> {
+    let is_unknown =
+        |field: &&FieldRef| declared.iter().all(|it| it.id.is_some() && !is_declared_as(field, it));
+    if declared.iter().any(Declared::goes_only_by_id) {
+        fields = with_ids(&fields, &declared.iter().filter_map(|it| it.mapping.clone()).collect_vec())?;
+    } else if fields.iter().all(|field| id_of(field).is_none())
+        && let Some(field) = fields.iter().find(is_unknown)
+    {
+        return Err(unmatched(field));
+    }
+    let is_missing = |it: &&Declared| {
+        it.id.is_some_and(|id| file.partitioned_by.contains(&id))
+            && !fields.iter().any(|field| is_declared_as(field, it))
+    };
+    match declared.iter().find(is_missing) {
+        Some(Declared { name, .. }) => Err(bad_file(format!(
+            "it lacks column {name:?}, which it is partitioned by; have its table rewrite it"
+        ))),
+        None => Ok(fields),
+    }
 }
 
 fn is_declared_as(field: &Field, column: &Declared) -> bool {
     match id_of(field).zip(column.id) {
         Some((written, id)) => written == id,
-        None => field.name().eq_ignore_ascii_case(&column.name_in_files),
+        None => !column.goes_only_by_id() && field.name().eq_ignore_ascii_case(&column.name_in_files),
     }
 }
 
 /// The type of a value that is stored as JSON, with the keys that its table gives it, unless any has been renamed or dropped.
-fn with_keys_now(
-    of: &DataType,
-    path: &str,
-    key_now: &dyn Fn(&str, &Field) -> Option<String>,
-) -> Option<DataType> {
-    let inside = |field: &FieldRef, path: &str| {
-        Some(field.as_ref().clone().with_data_type(with_keys_now(field.data_type(), path, key_now)?))
+fn with_keys_now(of: &DataType, key_now: &dyn Fn(&Field) -> Option<String>) -> Option<DataType> {
+    let inside = |field: &FieldRef| {
+        Some(field.as_ref().clone().with_data_type(with_keys_now(field.data_type(), key_now)?))
     };
-    let keyed = |field: &FieldRef| {
-        let key = key_now(path, field)?;
-        Some(inside(field, &format!("{path}.{key}"))?.with_name(key))
-    };
+    let keyed = |field: &FieldRef| Some(inside(field)?.with_name(key_now(field)?));
     Some(match of {
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(keyed).collect::<Option<_>>()?),
-        DataType::List(item) => DataType::List(inside(item, path)?.into()),
-        DataType::LargeList(item) => DataType::LargeList(inside(item, path)?.into()),
-        DataType::FixedSizeList(item, size) => DataType::FixedSizeList(inside(item, path)?.into(), *size),
+        DataType::List(item) => DataType::List(inside(item)?.into()),
+        DataType::LargeList(item) => DataType::LargeList(inside(item)?.into()),
+        DataType::FixedSizeList(item, size) => DataType::FixedSizeList(inside(item)?.into(), *size),
         DataType::Map(entries, is_sorted) => {
             let DataType::Struct(pair) = entries.data_type() else { return None };
-            let pair = DataType::Struct(pair.iter().map(|it| inside(it, path)).collect::<Option<_>>()?);
+            let pair = DataType::Struct(pair.iter().map(inside).collect::<Option<_>>()?);
             DataType::Map(entries.as_ref().clone().with_data_type(pair).into(), *is_sorted)
         }
         other => other.clone(),
@@ -380,11 +384,13 @@ pub struct Batches {
     bound: Vec<Bound>,
     /// The top-level fields that are read.
     roots: Vec<usize>,
+    /// One for each of those fields.
+    calendars: Vec<Calendar>,
     /// Each gives the next few of them, in batches of the same rows.
     decoded: Vec<Receiver<Result<RecordBatch, ArrowError>>>,
     /// The rest of the last such batch, of each field. Its texts may be far longer than they were in the file.
     unsent: Vec<ArrayRef>,
-    deleted: Vec<u64>,
+    deleted: DeletedRows,
     /// Of the rows that are still to come, in the file.
     indexes: Box<dyn Iterator<Item = u64> + Send>,
     promised: u64,
@@ -432,13 +438,14 @@ impl Batches {
     fn assemble(&self, roots: &[ArrayRef], indexes: &[u64]) -> Result<RecordBatch> {
         let mut roots = roots.to_vec();
         if !self.deleted.is_empty() {
-            let is_live = indexes.iter().map(|row| self.deleted.binary_search(row).is_err());
+            let is_live = indexes.iter().map(|&row| !self.deleted.contains(row));
             let is_live = BooleanArray::from(is_live.collect_vec());
             roots = roots.iter().map(|values| filter(values, &is_live)).try_collect()?;
         }
         let columns = self.bound.iter().map(|(leaf, root, at)| {
-            let values = &roots[self.roots.partition_point(|other| other < root)];
-            Ok((*at, compact(&leaf.read(values, &self.assembly.reading.columns[*at])?)))
+            let nth = self.roots.partition_point(|other| other < root);
+            let column = &self.assembly.reading.columns[*at];
+            Ok((*at, compact(&leaf.read(&roots[nth], column, self.calendars[nth])?)))
         });
         self.assembly.rows(columns.collect::<Result<_>>()?, roots[0].len())
     }

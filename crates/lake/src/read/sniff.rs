@@ -55,11 +55,7 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
         Format::Parquet if start != raw => {
             Err(bad_file("it is Parquet inside gzip or zstd; unpack it first"))
         }
-        Format::Parquet => {
-            let parquet = ParquetFile::open(object)?;
-            reading.declared.iter().try_for_each(|declared| parquet.require_declared(declared, file))?;
-            Ok(Opened::Parquet(parquet))
-        }
+        Format::Parquet => Ok(Opened::Parquet(ParquetFile::open(object, file, reading)?)),
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
         Format::Csv => {
             let reader = RecordReader::new(rest(), reading)?;

@@ -73,8 +73,10 @@ impl Job<'_> {
         };
         let part_bytes =
             self.target.checkpoint_every.map_or(usual, |mebibytes| mebibytes.unsigned_abs() << 20);
+        let is_one_part = bytes(&self.files) <= part_bytes
+            && (!workers_read || File::in_groups(&self.files, u64::MAX).len() <= 1);
         // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = self.replacing.is_none() && (sources.has_load || bytes(&self.files) <= part_bytes);
+        let is_whole = self.replacing.is_none() && (sources.has_load || is_one_part);
         // A file that is named twice would be taken for one that had been loaded already.
         let part_bytes =
             if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };

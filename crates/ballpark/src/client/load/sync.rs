@@ -143,10 +143,12 @@ fn from_elsewhere<'a>(
     // A Delta table's files are named without any `..`.
     let places = target.sources.iter().filter_map(place).flat_map(|place| [without_dots(&place), place]);
     let places: Vec<_> = places.collect();
-    // An Iceberg table may be named by its metadata, and either kind may have files outside its folder.
-    let of_metadata = places.iter().filter_map(|place| folders_of(place).next()?.strip_suffix("/metadata"));
-    let roots: HashSet<_> =
-        places.iter().map(|place| place.trim_end_matches('/')).chain(of_metadata).collect();
+    // An Iceberg table may be named by its metadata or its catalog, and either kind may have files outside its folder.
+    let roots: HashSet<_> = places
+        .iter()
+        .map(|place| place.trim_end_matches('/'))
+        .chain(listing.table_folder.as_deref())
+        .collect();
     let beside: HashSet<_> = listing.files.iter().filter_map(|file| folders_of(file.name()).next()).collect();
     absent.find(|name| {
         !folders_of(name).any(|folder| roots.contains(folder))

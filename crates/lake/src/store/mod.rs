@@ -3,36 +3,32 @@
 //! A place is written as users write it, with no escapes: `/data/events`, or `s3://bucket/events`. Credentials come
 //! from the environment of the process that reads, and are never sent from one process to another.
 
-use std::collections::HashMap;
+mod aws;
+mod http;
+mod retry;
+
 use std::io::Read;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use ballpark_error::{Error, Result};
 use itertools::Itertools;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use moka::sync::Cache;
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::buffered::BufWriter;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
-};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
-use parking_lot::Mutex;
+use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
-use tower_http::follow_redirect::RequestUri;
-use url::Url;
 
-use crate::odd_keys;
+use self::http::{Connector, ListingRefused};
+pub(crate) use self::retry::{CONNECTION_RETRIES, is_busy, pauses};
 
 const S3: [&str; 2] = ["s3", "s3a"];
 const AZURE: [&str; 4] = ["az", "azure", "abfs", "abfss"];
-/// For how long one request is tried again. After that the load fails, and can be resumed.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// A store's client reads its settings and Google's key file only when it is made, so a node makes it again after this long.
+const CLIENT_LIFETIME: Duration = Duration::from_secs(300);
 
 /// Whether this is a place in an object store.
 pub fn is_remote(place: &str) -> bool {
@@ -85,129 +81,45 @@ pub(crate) fn split(place: &str) -> Result<(&str, Path)> {
 
 /// The store of a remote place, and its key there. Stores are kept, with their connections and tokens.
 pub(crate) fn store_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
-    static STORES: LazyLock<Mutex<HashMap<String, Arc<dyn ObjectStore>>>> = LazyLock::new(Mutex::default);
+    static STORES: LazyLock<Cache<String, Arc<dyn ObjectStore>>> =
+        LazyLock::new(|| Cache::builder().time_to_live(CLIENT_LIFETIME).build());
     let (bucket, key) = split(place)?;
-    let mut stores = STORES.lock();
-    if !stores.contains_key(bucket) {
-        let unusable = |error: object_store::Error| Error::user("bad_store", without_secrets(error));
-        stores.insert(bucket.into(), connect(bucket).map_err(unusable)?);
-    }
-    Ok((stores[bucket].clone(), key))
+    let store = STORES.try_get_with_by_ref(bucket, || connect(bucket));
+    Ok((store.map_err(|error| Error::user("bad_store", without_secrets(error)))?, key))
 }
 
 fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
-    let retry = RetryConfig { retry_timeout: PATIENCE, max_retries: 8, ..RetryConfig::default() };
+    let retry = RetryConfig {
+        retry_timeout: retry::PATIENCE,
+        max_retries: CONNECTION_RETRIES,
+        ..RetryConfig::default()
+    };
     Ok(match bucket.split_once("://").map_or("", |(scheme, _)| scheme) {
         "gs" => Arc::new(
             GoogleCloudStorageBuilder::from_env()
                 .with_url(bucket)
                 .with_retry(retry)
-                .with_http_connector(NoRedirects)
+                .with_http_connector(Connector::default())
                 .build()?,
         ),
         scheme if S3.contains(&scheme) => {
-            Arc::new(s3().with_url(bucket).with_retry(retry).with_http_connector(NoRedirects).build()?)
+            let (builder, profile) = aws::builder();
+            Arc::new(
+                builder
+                    .with_url(bucket)
+                    .with_retry(retry)
+                    .with_http_connector(Connector { profile })
+                    .build()?,
+            )
         }
         _ => Arc::new(
             MicrosoftAzureBuilder::from_env()
                 .with_url(bucket)
                 .with_retry(retry)
-                .with_http_connector(NoRedirects)
+                .with_http_connector(Connector::default())
                 .build()?,
         ),
     })
-}
-
-/// A redirect can lead to any place, allowed or not. The stores' client cannot be told to follow none, so what it brings
-/// back from elsewhere is dropped unread.
-#[derive(Debug)]
-struct NoRedirects;
-
-#[derive(Debug)]
-struct Direct(HttpClient);
-
-impl HttpConnector for NoRedirects {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Direct(ReqwestConnector::default().connect(options)?)))
-    }
-}
-
-#[async_trait]
-impl HttpService for Direct {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Url::parse(&request.uri().to_string());
-        let mut query = request.uri().query().unwrap_or_default().split('&');
-        let is_listing = query.any(|part| ["list-type=2", "comp=list"].contains(&part));
-        let reply = self.0.execute(request).await?;
-        if reply.extensions().get().is_none_or(|RequestUri(from)| Url::parse(&from.to_string()) == asked) {
-            return if is_listing && reply.status().is_success() {
-                checked_listing(reply).await
-            } else {
-                Ok(reply)
-            };
-        }
-        let mut refusal = HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
-        *refusal.status_mut() = reqwest::StatusCode::FORBIDDEN;
-        Ok(refusal)
-    }
-}
-
-/// The stores' client would take any other document for an empty last page. A store may send an error so, and a gateway a page.
-async fn checked_listing(listing: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (head, body) = listing.into_parts();
-    let body = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
-    let is_listing = |text: &&str| {
-        ["ListBucket", "ListObjects", "EnumerationResults"]
-            .iter()
-            .any(|root| text.contains(&format!("<{root}")))
-    };
-    let failure = |why| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why)));
-    match str::from_utf8(&body).ok().filter(is_listing) {
-        Some(text) if is_dead_end(text) => failure("its listing goes on, but has no token for the next page"),
-        Some(text) => Ok(HttpResponse::from_parts(head, odd_keys::marked(text).into())),
-        None => failure("its reply is no listing"),
-    }
-}
-
-/// A store that knows only S3's first way of listing answers so, and the client would stop at its first page.
-fn is_dead_end(page: &str) -> bool {
-    let token = page.split_once("<NextContinuationToken>").filter(|(_, rest)| !rest.starts_with("</"));
-    page.contains("<IsTruncated>true<") && token.is_none()
-}
-
-/// As with AWS's own tools: the environment first, then the profile's files, and then the machine's role.
-fn s3() -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{AccessKeyId, Endpoint, Region, SecretAccessKey, Token};
-    let mut builder = AmazonS3Builder::from_env();
-    let variable = |name| std::env::var(name).ok();
-    let profile = variable("AWS_PROFILE").unwrap_or("default".into());
-    let files = [("AWS_SHARED_CREDENTIALS_FILE", "credentials"), ("AWS_CONFIG_FILE", "config")];
-    let files = files.map(|(named_by, usual)| {
-        let path = variable(named_by).or_else(|| Some(format!("{}/.aws/{usual}", variable("HOME")?)))?;
-        ini::Ini::load_from_file_noescape(path).ok()
-    });
-    let setting = |name: &str| {
-        let sections = [profile.clone(), format!("profile {profile}")];
-        let mut places = files.iter().flatten().cartesian_product(sections);
-        places.find_map(|(file, section)| file.get_from(Some(section), name))
-    };
-    let mut settings = vec![(Region, "region"), (Endpoint, "endpoint_url")];
-    if builder.get_config_value(&AccessKeyId).is_none() {
-        settings.extend([
-            (AccessKeyId, "aws_access_key_id"),
-            (SecretAccessKey, "aws_secret_access_key"),
-            (Token, "aws_session_token"),
-        ]);
-    }
-    for (key, name) in settings {
-        if let (None, Some(value)) = (builder.get_config_value(&key), setting(name)) {
-            builder = builder.with_config(key, value);
-        }
-    }
-    // Whoever names a plain endpoint has chosen it.
-    let endpoints = [builder.get_config_value(&Endpoint), variable("AWS_ENDPOINT_URL_S3")];
-    let is_plain = endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://"));
-    if is_plain { builder.with_allow_http(true) } else { builder }
 }
 
 /// Writes an object, which appears whole or not at all.
@@ -241,23 +153,29 @@ pub(crate) fn wait<F: Future>(request: F) -> F::Output {
 pub(crate) fn failure(error: object_store::Error) -> Error {
     use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
     let detail = without_secrets(&error);
+    let is_refusal = matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
+        || causes(&error).any(|cause| cause.is::<ListingRefused>());
     match error {
         NotFound { .. } => Error::user("bad_file", "the store has no such object"),
         Precondition { .. } => changed(),
-        PermissionDenied { .. } | Unauthenticated { .. } => {
+        _ if is_refusal => {
             Error::user("bad_store", format!("the store refused; check the credentials ({detail})"))
         }
         _ => Error::transient("store_unreachable", format!("the store failed ({detail})")),
     }
 }
 
+/// The error itself, and then each that led to it.
+pub(crate) fn causes<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> impl Iterator<Item = &'a (dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error), |error| error.source())
+}
+
 /// For a look at what need not be there, and may be closed to the user. Only a store that failed leaves the question open.
 pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
-    // The stores' client has no kind of error for a listing that is refused.
-    let is_refusal =
-        |error: &Error| ["403 Forbidden", "401 Unauthorized"].iter().any(|it| error.message.contains(it));
     match outcome {
-        Err(error) if error.code == "store_unreachable" && !is_refusal(&error) => Err(error),
+        Err(error) if error.is_transient() => Err(error),
         outcome => Ok(outcome.ok()),
     }
 }

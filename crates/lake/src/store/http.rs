@@ -1,0 +1,146 @@
+//! The HTTP layer under the stores' client. Every request passes through it, whether it lists, reads or writes.
+//!
+//! It waits out a store that is busy or silent, signs a request again if its credentials were renewed meanwhile, and
+//! drops the replies that the client would misread.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use reqwest::header::ETAG;
+use reqwest::{Method, StatusCode};
+use tower_http::follow_redirect::RequestUri;
+use url::Url;
+
+use super::aws::Profile;
+use super::retry::{is_busy, pauses};
+use crate::odd_keys;
+
+#[derive(Debug, Default)]
+pub struct Connector {
+    pub profile: Option<Arc<Profile>>,
+}
+
+#[derive(Debug)]
+struct Service {
+    client: HttpClient,
+    profile: Option<Arc<Profile>>,
+}
+
+/// The stores' client has no kind of error for a listing that the user may not have.
+#[derive(Debug)]
+pub struct ListingRefused(String);
+
+impl std::fmt::Display for ListingRefused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for ListingRefused {}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Service { client, profile: self.profile.clone() }))
+    }
+}
+
+#[async_trait]
+impl HttpService for Service {
+    /// Any request may be repeated, since a write here always puts the same bytes in the same place.
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut pauses = pauses();
+        loop {
+            let outcome = self.attempt(request.clone()).await;
+            let is_worth_repeating = match outcome.as_ref().map(HttpResponse::status) {
+                // S3 answers an expired token with the first of these, and a revoked key with the second.
+                Ok(StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) => {
+                    self.profile.as_ref().is_some_and(|profile| profile.sign_if_renewed(&mut request))
+                }
+                Ok(status) => is_busy(status),
+                Err(error) => has_hung(error),
+            };
+            match pauses.next().filter(|_| is_worth_repeating) {
+                Some(pause) => tokio::time::sleep(pause).await,
+                None if is_listing(&request) => return checked_listing(outcome?).await,
+                None => return outcome,
+            }
+        }
+    }
+}
+
+impl Service {
+    async fn attempt(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asked = Url::parse(&request.uri().to_string());
+        let is_download = request.method() == Method::GET && !is_listing(&request);
+        let reply = self.client.execute(request).await?;
+        // A redirect can lead to any place, allowed or not. The stores' client cannot be told to follow none, so what it
+        // brings back from elsewhere is dropped unread.
+        if reply.extensions().get().is_some_and(|RequestUri(from)| Url::parse(&from.to_string()) != asked) {
+            let mut refusal =
+                HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
+            *refusal.status_mut() = StatusCode::FORBIDDEN;
+            return Ok(refusal);
+        }
+        // The client resumes a download by its tag, but gives up on any other reply that stalls or breaks off.
+        if is_download && reply.headers().contains_key(ETAG) {
+            return Ok(reply);
+        }
+        let (head, body) = reply.into_parts();
+        let body = body.bytes().await.map_err(|error| match error.kind() {
+            HttpErrorKind::Timeout => error,
+            _ => HttpError::new(HttpErrorKind::Interrupted, error),
+        })?;
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+/// Whether the store took the connection, and then did not answer in time.
+fn has_hung(error: &HttpError) -> bool {
+    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<reqwest::Error>());
+    error.kind() == HttpErrorKind::Timeout && !cause.is_some_and(reqwest::Error::is_connect)
+}
+
+fn is_listing(request: &HttpRequest) -> bool {
+    request
+        .uri()
+        .query()
+        .unwrap_or_default()
+        .split('&')
+        .any(|part| ["list-type=2", "comp=list"].contains(&part))
+}
+
+/// The stores' client would take any other document for an empty last page. A store may send an error so, and a gateway a page.
+async fn checked_listing(listing: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = listing.into_parts();
+    let body = body.bytes().await?;
+    if matches!(head.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+        let refusal = ListingRefused(format!("{}: {}", head.status, String::from_utf8_lossy(&body)));
+        return Err(HttpError::new(HttpErrorKind::Unknown, refusal));
+    }
+    if !head.status.is_success() {
+        return Ok(HttpResponse::from_parts(head, body.into()));
+    }
+    let is_listing = |text: &&str| {
+        ["ListBucket", "ListObjects", "EnumerationResults"]
+            .iter()
+            .any(|root| text.contains(&format!("<{root}")))
+    };
+    let failure = |why| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why)));
+    match str::from_utf8(&body).ok().filter(is_listing) {
+        Some(text) if is_dead_end(text) => failure("its listing goes on, but has no token for the next page"),
+        Some(text) => Ok(HttpResponse::from_parts(head, odd_keys::marked(text).into())),
+        None => failure("its reply is no listing"),
+    }
+}
+
+/// A store that knows only S3's first way of listing answers so, and the client would stop at its first page.
+fn is_dead_end(page: &str) -> bool {
+    let token = page.split_once("<NextContinuationToken>").filter(|(_, rest)| !rest.starts_with("</"));
+    page.contains("<IsTruncated>true<") && token.is_none()
+}
