@@ -286,6 +286,8 @@ impl Link {
         let channel = self.endpoint.connect_with_connector_lazy(connect);
         BoxCloneSyncChannel::new(channel.map_request(|mut request: http::Request<_>| {
             request.headers_mut().insert(wire::PROTOCOL_HEADER, wire::PROTOCOL);
+            let rules = http::HeaderValue::from_static(ballpark_timezone::RELEASE);
+            request.headers_mut().insert(wire::TIME_ZONES_HEADER, rules);
             request
         }))
     }

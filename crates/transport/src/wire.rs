@@ -4,6 +4,7 @@
 //! the link failed, and never that the handler did.
 
 use ballpark_error::{Error, Result};
+use ballpark_timezone::RELEASE;
 use bytes::{Buf, BufMut, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use serde::Serialize;
@@ -27,8 +28,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("11");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("12");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
+/// Names the release of the sender's time zone rules. Nodes that differ in those would put one row in different days.
+pub(crate) const TIME_ZONES_HEADER: HeaderName = HeaderName::from_static("ballpark-time-zones");
 
 /// Marks a request as a task, and names its lease.
 pub(crate) const LEASE_HEADER: &str = "ballpark-lease";
@@ -50,6 +53,12 @@ pub(crate) const MAX_STREAMS: u32 = 8192;
 
 /// Why a request with these headers cannot be understood, if it cannot.
 pub(crate) fn protocol_mismatch(headers: &HeaderMap) -> Option<Status> {
+    if let Some(theirs) = headers.get(TIME_ZONES_HEADER).filter(|theirs| *theirs != RELEASE) {
+        return Some(Status::failed_precondition(format!(
+            "it has the time zone rules of {RELEASE:?} and was asked by a node with those of {theirs:?}; \
+             run the same build of Ballpark on every node"
+        )));
+    }
     let theirs = headers.get(PROTOCOL_HEADER).cloned().unwrap_or(HeaderValue::from_static("none"));
     (theirs != PROTOCOL).then(|| {
         Status::failed_precondition(format!(
@@ -128,6 +137,16 @@ impl Decoder for Frames {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn other_time_zone_rules_are_refused() {
+        let with_rules = |release| {
+            let rules = (TIME_ZONES_HEADER, HeaderValue::from_static(release));
+            protocol_mismatch(&HeaderMap::from_iter([(PROTOCOL_HEADER, PROTOCOL), rules]))
+        };
+        assert!(with_rules(RELEASE).is_none());
+        assert!(with_rules("2025b").unwrap().message().contains("2025b"));
+    }
 
     #[test]
     fn another_version_is_refused_with_both_numbers() {

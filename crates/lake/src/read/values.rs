@@ -1,11 +1,10 @@
 //! Text to values. Arrow's own parsers are used with care, since they drop a decimal's excess digits and a date's time.
 
 use std::iter::once;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
-use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
+use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
 use ballpark_error::Error;
 use ballpark_sql::type_name;
@@ -200,8 +199,7 @@ pub fn date(value: &str) -> Option<i32> {
 
 /// A time's microseconds in UTC, and the nanoseconds beyond them.
 pub fn nanoseconds(value: &str) -> Option<(i64, u32)> {
-    static UTC: LazyLock<Tz> = LazyLock::new(|| "+00:00".parse().expect("UTC is a time zone"));
-    let time = string_to_datetime(&*UTC, value).ok()?;
+    let time = ballpark_timezone::parse_instant(value)?;
     Some((time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
 }
 
