@@ -4,6 +4,7 @@
 //! takes to plan. The online path runs only the few of its rules that it needs.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::Snapshot;
@@ -38,6 +39,11 @@ impl<'a> Typed<'a> {
         let numbered = analyze(query, snapshot).and_then(once::mark).and_then(number_inputs);
         let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
         Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
+    }
+
+    /// The same query, as if it were asked at this time.
+    pub fn at(self, now: SystemTime) -> Self {
+        Self { began: now.into(), ..self }
     }
 
     pub fn simplified(&self) -> Result<LogicalPlan> {

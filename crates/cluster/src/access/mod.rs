@@ -8,6 +8,8 @@ mod caller;
 pub(crate) mod history;
 mod statements;
 
+use std::time::SystemTime;
+
 use ballpark_catalog::{AccessChange, Change, SavedQuery, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Avoided, Statement};
@@ -18,7 +20,13 @@ pub(crate) use self::statements::lists_projections;
 use crate::Coordinator;
 
 /// `snapshot` is from [`Caller::sight_of`].
-pub(crate) fn plan(caller: &Caller, avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+pub(crate) fn plan(
+    caller: &Caller,
+    avoided: &Avoided,
+    sql: &str,
+    snapshot: &Snapshot,
+    now: SystemTime,
+) -> Result<Statement> {
     if snapshot.viewpoint.is_none() {
         return Err(Error::bug("a statement was to be planned without its caller's grants"));
     }
@@ -27,7 +35,7 @@ pub(crate) fn plan(caller: &Caller, avoided: &Avoided, sql: &str, snapshot: &Sna
     match statements::plan(caller, snapshot, sql)? {
         Some(statement) => Ok(statement),
         None => {
-            let statement = ballpark_plan::plan_avoiding(avoided, sql, snapshot)?;
+            let statement = ballpark_plan::plan_avoiding(avoided, sql, snapshot, now)?;
             history::require_intact(&statement).map(|()| statement)
         }
     }

@@ -160,7 +160,12 @@ impl Coordinator {
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
         let (_ticket, admitted) = self.admit_query(caller, None)?;
         let snapshot = self.newest_snapshot(false).await?;
-        let plan = self.planning(&QueryRequest::new(sql), caller.sight_of(&snapshot, &snapshot), caller);
+        let plan = self.planning(
+            &QueryRequest::new(sql),
+            caller.sight_of(&snapshot, &snapshot),
+            SystemTime::now(),
+            caller,
+        );
         let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, admitted.rivals));
         self.plan_in_time(plan, self.queries.planner.room_for(sql), urgent, admitted.into(), caller).await
     }
@@ -226,12 +231,14 @@ impl Coordinator {
             .setting(&self.catalog.known().access, Setting::StatementTimeout)
             .map(Duration::from_secs_f64);
         let admitted = Arc::new(admitted);
-        let mut planning =
-            self.clone().plan_query(&request, &snapshot, urgent, admitted.clone(), caller).boxed();
+        let mut planning = self
+            .clone()
+            .plan_query(&request, &snapshot, bookmark.asked, urgent, admitted.clone(), caller)
+            .boxed();
         let (query, planning) = tokio::select! {
             biased;
             query = &mut planning => (query?, None),
-            Some(outline) = self.outline(&request, &snapshot, caller), if request.may_leave => (outline, Some(planning)),
+            Some(outline) = self.outline(&request, &snapshot, bookmark.asked, caller), if request.may_leave => (outline, Some(planning)),
         };
         let helm = steer::Helm::of(&query);
         helm.turn(request.focus.clone())?;
@@ -274,12 +281,13 @@ impl Coordinator {
         self: Arc<Self>,
         request: &QueryRequest,
         snapshot: &Arc<Snapshot>,
+        now: SystemTime,
         urgent: Priority,
         admitted: Arc<Admitted>,
         caller: &Caller,
     ) -> impl Future<Output = Result<Query>> + use<> {
         let room = self.queries.planner.room_for(&request.sql);
-        let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
+        let (plan, caller) = (self.planning(request, snapshot.clone(), now, caller), caller.clone());
         let (id, is_resumed) = (request.load_id.clone(), request.resume.is_some());
         async move {
             let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
@@ -298,6 +306,7 @@ impl Coordinator {
         &self,
         request: &QueryRequest,
         snapshot: Arc<Snapshot>,
+        now: SystemTime,
         caller: &Caller,
     ) -> impl FnOnce() -> Result<Statement> + use<> {
         let (avoided, sql, caller) = (request.avoided(), request.sql.clone(), caller.clone());
@@ -309,7 +318,7 @@ impl Coordinator {
         };
         move || match demand {
             Some(demand) => projection::show(&snapshot, &demand).map(Statement::Listing),
-            None => access::plan(&caller, &avoided, &sql, &snapshot),
+            None => access::plan(&caller, &avoided, &sql, &snapshot, now),
         }
     }
 
@@ -318,13 +327,15 @@ impl Coordinator {
         &self,
         request: &QueryRequest,
         snapshot: &Arc<Snapshot>,
+        now: SystemTime,
         caller: &Caller,
     ) -> Option<Query> {
         // A statement so long is slow for its length, and its outline would only double its memory.
         if request.sql.len() > MOST_OUTLINED_BYTES {
             return None;
         }
-        let outline = self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), caller));
+        let outline =
+            self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), now, caller));
         let reading = match outline.await.ok()? {
             Statement::Online(plan) => Reading::Online(Arc::new(plan)),
             Statement::Nested(plan) if request.focus.is_none() => Reading::Nested(Arc::new(plan)),

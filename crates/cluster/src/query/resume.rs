@@ -31,8 +31,8 @@ pub(super) struct Bookmark {
     pub query_id: String,
     pub owner: String,
     sql: [u8; 32],
-    /// When it was first asked. It keeps its place in the queues wherever it is resumed.
-    asked: SystemTime,
+    /// When it was first asked. Wherever it is resumed, this is its `now()`, and it keeps its place in the queues.
+    pub asked: SystemTime,
     /// How old it was at its last round, by clocks that cannot jump.
     pub age_at_round: Duration,
     pub snapshot: u64,
@@ -57,7 +57,7 @@ pub(super) struct Grain {
 
 impl Grain {
     pub fn of(recipe: &Recipe, slices: u32) -> Self {
-        // Not of the whole recipe, in which `now()` is another literal each time.
+        // Only what decides which rows a slice has, and in which order the slices are read.
         let tables = Vec::from_iter(recipe.inputs.iter().map(|input| input.edition));
         let order = (recipe.rows.aligned_inputs(), recipe.shuffled().is_some(), Focus::of(recipe));
         let mut plan = Xxh3::new();

@@ -206,7 +206,8 @@ impl Run {
             // Only a subquery beside a join can have been asked too soon, and that takes three tables.
             Err(error) if error.code == "bad_value" && self.publisher.latest().inputs.len() >= 3 => {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-                let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot);
+                let now = self.publisher.bookmark().asked;
+                let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot, now);
                 match self.coordinator.queries.planner.plan(self.urgent, plan).await {
                     Ok(Some(plan)) => Ending::Exact(self.start_again(&plan).await?),
                     _ => return Err(error),
@@ -242,7 +243,8 @@ impl Run {
     /// Starts again on the exact-only path, which shares the groups out among workers and their disks.
     async fn start_again_exactly(&mut self, reason: &'static str) -> Result<RecordBatch> {
         let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-        let plan = move || ballpark_plan::plan_exactly(&sql, &snapshot, reason);
+        let now = self.publisher.bookmark().asked;
+        let plan = move || ballpark_plan::plan_exactly_at(&sql, &snapshot, reason, now);
         let plan = self.coordinator.queries.planner.plan(Priority::Background, plan).await?;
         self.start_again(&plan).await
     }

@@ -7,6 +7,8 @@ mod definitions;
 mod projection;
 mod write;
 
+use std::time::SystemTime;
+
 use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::{Typed, barrier, parse, quoted, table_name};
@@ -22,7 +24,7 @@ pub fn check_limits(sql: &str) -> Result<()> {
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
-    plan_avoiding(&Avoided::default(), sql, snapshot)
+    plan_avoiding(&Avoided::default(), sql, snapshot, SystemTime::now())
 }
 
 /// What a plan is to do without.
@@ -33,21 +35,32 @@ pub struct Avoided {
     pub estimates: bool,
 }
 
-pub fn plan_avoiding(avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+/// `now` is what a query's `now()` stands for. It must be the same in every plan of one query, on any coordinator.
+pub fn plan_avoiding(
+    avoided: &Avoided,
+    sql: &str,
+    snapshot: &Snapshot,
+    now: SystemTime,
+) -> Result<Statement> {
     match projection::plan(sql, snapshot) {
         Some(write) => Ok(Statement::Write(write?.into())),
-        None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided),
+        None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided, now),
     }
 }
 
 /// The exact-only plan of a query that has an online one too.
 pub fn plan_exactly(sql: &str, snapshot: &Snapshot, reason: &str) -> Result<ExactPlan> {
-    paths::exact(&typed(sql, snapshot)?, reason)
+    plan_exactly_at(sql, snapshot, reason, SystemTime::now())
+}
+
+/// As [`plan_exactly`], for a query that has begun already, and so has its `now`.
+pub fn plan_exactly_at(sql: &str, snapshot: &Snapshot, reason: &str, now: SystemTime) -> Result<ExactPlan> {
+    paths::exact(&typed(sql, snapshot)?.at(now), reason)
 }
 
 /// For a query that has failed on a value: a plan that may never come to that row, if it has one.
-pub fn plan_cautiously(sql: &str, snapshot: &Snapshot) -> Result<Option<ExactPlan>> {
-    paths::cautious(&typed(sql, snapshot)?)
+pub fn plan_cautiously(sql: &str, snapshot: &Snapshot, now: SystemTime) -> Result<Option<ExactPlan>> {
+    paths::cautious(&typed(sql, snapshot)?.at(now))
 }
 
 fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
@@ -74,16 +87,20 @@ fn plan_statement(
     sql: &str,
     snapshot: &Snapshot,
     avoided: &Avoided,
+    now: SystemTime,
 ) -> Result<Statement> {
     match statement {
         ast::Statement::Query(query) if avoided.estimates => {
-            paths::exact(&Typed::new(query, sql, snapshot)?, "none were asked for").map(Statement::Exact)
+            paths::exact(&Typed::new(query, sql, snapshot)?.at(now), "none were asked for")
+                .map(Statement::Exact)
         }
-        ast::Statement::Query(query) => plan_query(&Typed::new(query, sql, snapshot)?, &avoided.sources),
+        ast::Statement::Query(query) => {
+            plan_query(&Typed::new(query, sql, snapshot)?.at(now), &avoided.sources)
+        }
         ast::Statement::Explain { analyze, statement, .. }
             if matches!(*statement, ast::Statement::Query(_)) =>
         {
-            let planned = plan_statement(*statement, sql, snapshot, avoided)?;
+            let planned = plan_statement(*statement, sql, snapshot, avoided, now)?;
             match planned {
                 _ if analyze => Ok(Statement::ExplainAnalyze(Box::new(planned))),
                 Statement::Online(plan) if !plan.pilot.scans.is_empty() => {
