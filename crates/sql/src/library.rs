@@ -27,7 +27,7 @@ use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
 use super::{Reference, capitals};
-use crate::dialect::{self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Mended, Spelling};
+use crate::dialect::{self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Mended, Spelling, TimeInZone};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
     let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
@@ -67,6 +67,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
             Kernel::Untyped.into(),
             Spelling::ForInstant.into(),
             Spelling::ForColumn.into(),
+            TimeInZone.into(),
         ]
         .map(Arc::new),
     );

@@ -169,7 +169,7 @@ impl Visitor for Measure {
                 list_of(sets.iter().flatten().filter(|key| matches!(key, Expr::Value(_))).count())?
             }
             Expr::Function(call) => {
-                // Rewrites use it, but a query could name a type of any size with it.
+                // With these a query could name a type of any size, or a zone by Arrow's stale rules.
                 if let Some(name) = call.name.0.last().and_then(|part| part.as_ident())
                     && name.value.to_lowercase().starts_with("arrow_")
                 {

@@ -69,9 +69,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
 }
 
 fn in_zone(time: &Expr, zone: &Expr) -> Option<Expr> {
-    let zone = text_of(zone)?.replace('\'', "");
-    let in_utc = "arrow_cast($1, 'Timestamp(Microsecond, Some(\"UTC\"))')";
-    fill(&format!("to_local_time(arrow_cast({in_utc}, 'Timestamp(Microsecond, Some(\"{zone}\"))'))"), &[time])
+    fill("time_in_zone(CAST($1 AS TIMESTAMPTZ), $2)", &[time, zone])
 }
 
 fn is_instant(time: &Expr) -> bool {

@@ -147,6 +147,7 @@ impl Adapter {
         }
         self.compare_lengths(&mut expr)?;
         self.respell_patterns(&mut expr);
+        self.resolve_zone_names(&mut expr)?;
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
                 if !(self.type_of(left).is_binary() && self.type_of(right).is_binary()) {

@@ -39,6 +39,7 @@ mod stepwise;
 mod sums;
 mod text;
 mod variance;
+mod zones;
 
 use std::sync::Arc;
 
@@ -77,6 +78,7 @@ use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
+pub use zones::TimeInZone;
 
 /// The type of a sum of integers, and of the unscaled integers of decimals.
 pub const EXACT_SUM: DataType = DataType::Decimal128(38, 0);
@@ -124,6 +126,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Lengthening::all(),
         Mended::all(),
         Hyperbolic::all(),
+        [TimeInZone.into()],
         stepwise::Stepwise::all()
     )
     .collect()

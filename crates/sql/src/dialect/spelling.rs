@@ -7,13 +7,14 @@ use arrow::array::{AsArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
+use ballpark_timezone::{parse_instant, split_zone_name};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use itertools::Itertools;
 
-use super::{TIMESTAMP, patterns};
+use super::patterns;
 
 /// Each gives a text. Those that take one ready it for Arrow's cast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +29,10 @@ pub enum Spelling {
     /// A time that is to be stored, or stands beside a column. Whether its offset counts depends on whether the column was a TIMESTAMPTZ, which is no
     /// longer known, so it may have none.
     ForColumn,
+    /// A time that ends in the name of a zone is given in UTC, since Arrow's rules for zones are stale.
+    ForZoneName,
+    /// A format to read a time by, unless it has the name of a zone, which DataFusion would look up in those rules.
+    ForTimeFormat,
     /// A number, unless only DuckDB's HUGEINT holds it.
     ForHugeint,
     /// A number in plain digits.
@@ -43,7 +48,7 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::OfBytes,
         Self::ForBytes,
         Self::ForColumn,
@@ -52,6 +57,8 @@ impl Spelling {
         Self::OfTime,
         Self::ForTime,
         Self::ForInstant,
+        Self::ForZoneName,
+        Self::ForTimeFormat,
         Self::ForNumber,
         Self::ForInterval,
         Self::ForPattern,
@@ -83,7 +90,12 @@ impl Spelling {
                 format!("{text}:00").into()
             }
             Self::ForTime => without_offset(text)?.into(),
-            Self::ForInstant => text.into(),
+            Self::ForInstant => in_utc(text)?.into(),
+            Self::ForZoneName if split_zone_name(text).is_some() => in_utc(text)?.into(),
+            Self::ForTimeFormat if text.contains("%Z") => {
+                return Err(unsupported(text, "cast a time that names its zone to TIMESTAMPTZ"));
+            }
+            Self::ForZoneName | Self::ForTimeFormat => text.into(),
             Self::ForColumn if has_zone(text) => {
                 let advice =
                     "write TIMESTAMPTZ '..' for that time in UTC, or TIMESTAMP '..' to drop its offset";
@@ -111,6 +123,15 @@ impl Spelling {
 
 fn unsupported(text: &str, advice: &str) -> Error {
     Error::user("unsupported", format!("'{text:.40}' is not supported; {advice}"))
+}
+
+fn in_utc(text: &str) -> Result<String> {
+    let unreadable = || {
+        let advice =
+            "write one like 2024-02-29 13:05:00 Europe/Oslo, or give its offset if clocks skip or repeat it";
+        Error::user("bad_value", format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
+    };
+    Ok(parse_instant(text).ok_or_else(unreadable)?.naive_utc().to_string())
 }
 
 fn escaped(byte: u8) -> String {
@@ -156,6 +177,10 @@ fn without_offset(text: &str) -> Result<&str> {
     if let Some(date) = date_before_offset(text) {
         return Ok(date);
     }
+    const ADVICE: &str = "write a time as 2024-02-29 13:05:00, and one with a zone as a TIMESTAMPTZ";
+    if split_zone_name(text).is_some_and(|(_, name)| name.trim_end() != "UTC") {
+        return Err(unsupported(text, ADVICE));
+    }
     let Some(clock) = text.find(':') else { return Ok(text) };
     let zone = text[clock..].trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
     let offset = zone.trim().strip_prefix(['+', '-']);
@@ -166,7 +191,7 @@ fn without_offset(text: &str) -> Result<&str> {
     } else if offset.is_some_and(|it| it.chars().all(|it| it.is_ascii_digit() || it == ':')) {
         Ok(&text[..text.len() - zone.len()])
     } else {
-        Err(unsupported(text, "write a time as 2024-02-29 13:05:00, and one with a zone as a TIMESTAMPTZ"))
+        Err(unsupported(text, ADVICE))
     }
 }
 
@@ -232,6 +257,8 @@ impl ScalarUDFImpl for Spelling {
             Self::ForTime => "text_for_time",
             Self::ForInstant => "text_for_instant",
             Self::ForColumn => "text_for_column",
+            Self::ForZoneName => "text_for_zone_name",
+            Self::ForTimeFormat => "text_for_time_format",
             Self::ForHugeint => "text_for_hugeint",
             Self::ForNumber => "text_for_number",
             Self::ForInterval => "text_for_interval",
@@ -256,7 +283,6 @@ impl ScalarUDFImpl for Spelling {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Planned<ColumnarValue> {
         let values = match self {
-            Self::ForInstant => call.args[0].cast_to(&TIMESTAMP, None)?.to_array(call.number_rows)?,
             // This cast fails where the next would give a NULL.
             Self::OfBytes => call.args[0].cast_to(&DataType::Utf8View, None)?.to_array(call.number_rows)?,
             _ => call.args[0].to_array(call.number_rows)?,

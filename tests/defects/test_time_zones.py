@@ -1,0 +1,89 @@
+"""Local times follow the rules that are in force, in SQL and in the loader, and a query has one `now()`."""
+
+import pytest
+
+PICKUPS = """
+    SELECT i AS id, (i % 4)::INTEGER AS depot, TIMESTAMP '2026-10-01' + INTERVAL (15 * i) MINUTE AS picked_up,
+           (i % 977)::DECIMAL(10, 2) AS charge
+    FROM range(9600) t(i)"""
+#: Vancouver's clocks did not go back in November 2026, so this is 19:00 in UTC. Older rules make it 20:00.
+NOON = "2026-12-15 12:00:00 America/Vancouver"
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 2 --coordinators 2")
+    cluster.load("pickups", PICKUPS)
+    cluster.load(
+        "depots",
+        "FROM (VALUES (0, 'America/Vancouver'), (1, 'europe/oslo'), (2, 'Asia/Kolkata'), (3, NULL)) t(depot, tz)",
+    )
+    cluster.load("notes", f"SELECT '{NOON}' AS written")
+    return cluster
+
+
+def refusal(cluster, sql):
+    done = cluster.run("query", sql, check=False)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+@pytest.mark.parametrize("zone", ["America/Vancouver", "America/Edmonton", "Europe/Oslo", "Australia/Lord_Howe"])
+def test_U01_local_days_follow_the_rules_that_are_in_force(cluster, zone):
+    local = f"picked_up AT TIME ZONE 'UTC' AT TIME ZONE '{zone}'"
+    cluster.check(f"SELECT CAST({local} AS DATE), COUNT(*), SUM(charge) FROM pickups GROUP BY 1")
+    cluster.check(f"SELECT id, {local} FROM pickups")
+
+
+@pytest.mark.parametrize("text", [f"'{NOON}'", "written"])
+def test_U01_a_text_that_names_its_zone_is_read_by_those_rules(cluster, text):
+    for time in [
+        f"CAST({text} AS TIMESTAMPTZ)",
+        f"to_timestamp({text})",
+        f"to_timestamp_millis({text})",
+        f"to_timestamp(to_unixtime({text}))",
+    ]:
+        assert cluster.sql(f"SELECT hour({time}) FROM notes") == [[19]], time
+
+
+def test_U01_what_would_follow_other_rules_is_refused(cluster):
+    for expression, advice in [
+        ("from_unixtime(1797361200, 'America/Vancouver')", "AT TIME ZONE"),
+        ("to_timestamp(written, '%Y-%m-%d %H:%M:%S %Z')", "TIMESTAMPTZ"),
+        ("CAST(written AS TIMESTAMP)", "TIMESTAMPTZ"),
+        ("CAST(replace(written, ':', '') AS DATE)", "TIMESTAMPTZ"),
+        ("TIMESTAMPTZ '2026-10-25 02:30:00 Europe/Oslo'", "give its offset"),
+        ("now() AT TIME ZONE 'Europe/Atlantis'", "is not a time zone"),
+        ("now() AT TIME ZONE written", "is not a time zone"),
+    ]:
+        assert advice in refusal(cluster, f"SELECT {expression} FROM notes"), expression
+
+
+@pytest.mark.parametrize("kind, text", [("csv", f"id,sent\n1,{NOON}\n"), ("ndjson", f'{{"sent": "{NOON}"}}\n')])
+def test_U01_the_loader_has_the_same_rules(cluster, tmp_path, kind, text):
+    (file := tmp_path / f"sent.{kind}").write_text(text)
+    cluster.run("load", f"from_{kind}", file)
+    assert cluster.sql(f"SELECT hour(sent), sent = TIMESTAMPTZ '{NOON}' FROM from_{kind}") == [[19, True]]
+
+
+def test_U02_a_zone_may_come_from_a_column(cluster):
+    local, joined = "picked_up AT TIME ZONE 'UTC' AT TIME ZONE d.tz", "pickups p JOIN depots d ON d.depot = p.depot"
+    cluster.check(f"SELECT EXTRACT(hour FROM {local}), SUM(charge) FROM {joined} GROUP BY 1")
+    cluster.check(f"SELECT id, {local} FROM {joined}")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT now(), SUM(charge) FROM pickups WHERE picked_up < now() + INTERVAL 100 YEAR",
+        "SELECT now(), MAX(total) FROM (SELECT depot, SUM(charge) AS total FROM pickups GROUP BY 1)",
+        "SELECT now(), (SELECT now()), id FROM pickups WHERE id = 7",
+    ],
+    ids=["online", "nested", "exact only"],
+)
+def test_N04_a_resumed_query_keeps_its_now(cluster, sql):
+    updates = list(cluster.updates(sql))
+    answer = updates[-1]["rows"]
+    for update in (updates[0], updates[-1]):
+        assert cluster.sql(sql, resume=update["resume"], url=cluster.urls[1]) == answer
+    assert cluster.sql(sql) != answer
