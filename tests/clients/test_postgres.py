@@ -110,6 +110,7 @@ def test_errors_leave_the_connection_usable(db, tmp_path):
     ]:
         with pytest.raises(error):
             db.execute(sql, binary=True)
+        db.rollback()
         assert db.execute("SELECT 1").fetchall() == [(1,)]
     assert not os.listdir(tmp_path)
 
@@ -174,8 +175,9 @@ def test_pandas_reads_through_sqlalchemy(cluster, means):
     engine.dispose()
 
 
-def test_jdbc(cluster):
-    program = ["java", "-cp", "/usr/share/java/postgresql.jar", Path(__file__).with_name("Jdbc.java")]
+@pytest.mark.parametrize("zone", ["UTC", "America/Vancouver"])
+def test_jdbc(cluster, zone):
+    program = ["java", f"-Duser.timezone={zone}", "-cp", "/usr/share/java/postgresql.jar", Path(__file__).with_name("Jdbc.java")]
     done = subprocess.run([*program, str(cluster.port), cluster.token], capture_output=True, text=True)
     assert done.stdout.splitlines() == [
         "tables: sales",

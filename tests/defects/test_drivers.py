@@ -286,18 +286,21 @@ def test_a_statement_after_a_missing_semicolon_is_not_dropped(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE t (n INTEGER)")
     commands = [
-        *["BEGIN", "BEGIN WORK ISOLATION LEVEL REPEATABLE READ, READ WRITE", "START TRANSACTION NOT DEFERRABLE", "SAVEPOINT s"],
+        *["BEGIN", "BEGIN WORK ISOLATION LEVEL READ COMMITTED, READ WRITE", "START TRANSACTION NOT DEFERRABLE", "SAVEPOINT s"],
         *["ROLLBACK TRANSACTION TO SAVEPOINT s", "RELEASE s", "COMMIT AND CHAIN", "ABORT AND NO CHAIN", "END WORK", "COMMIT"],
-        *["SET application_name = 'job'", "SET SESSION search_path TO '$user', public", "SET LOCAL x.y = -1", "SET ballpark.until = 1%"],
-        *["SET TIME ZONE 'UTC'", "SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE", "SET ROLE NONE", "SET NAMES 'UTF8'"],
+        *["SET application_name = 'job'", "SET SESSION search_path TO '$user', public", "SET LOCAL extra_float_digits = -1", "SET ballpark.until = 1%"],
+        *["SET TIME ZONE 'UTC'", "SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE", "SET ROLE NONE", "SET NAMES 'UTF8'"],
         *["SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED", "SET TRANSACTION READ WRITE"],
         *["RESET ALL", "RESET ballpark.until", "RESET TIME ZONE", "DEALLOCATE ALL", "DEALLOCATE PREPARE p"],
     ]
     with postgres(cluster, cluster.token) as db:
-        for command in commands:
+        for at, command in enumerate(commands):
             for change in ["INSERT INTO t VALUES (1)", "UPDATE t SET n = 2", "DELETE FROM t"]:
-                with pytest.raises(psycopg.errors.SyntaxError):
-                    db.execute(f"{command}\n{change}")
+                # An error fails its transaction, so each has a connection of its own, in the same state.
+                with postgres(cluster, cluster.token) as other:
+                    other.execute(";".join(commands[:at]))
+                    with pytest.raises(psycopg.errors.SyntaxError):
+                        other.execute(f"{command}\n{change}")
             db.execute(command)
 
 
@@ -305,11 +308,12 @@ def test_a_read_only_transaction_changes_nothing(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE t (n INTEGER)")
     with postgres(cluster, cluster.token) as db:
-        for beginning in ["BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY", "COMMIT AND CHAIN"]:
-            db.execute(beginning)
+        for beginning in ["BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY", "COMMIT AND CHAIN"]:
+            db.execute(f"{beginning}; SAVEPOINT s")
             for change in ["INSERT INTO t VALUES (1)", "DROP TABLE t"]:
                 with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
                     db.execute(change)
+                db.execute("ROLLBACK TO s")
         db.execute("COMMIT")
         db.execute("INSERT INTO t VALUES (2)")
     assert cluster.sql("SELECT n FROM t") == [[2]]
@@ -321,7 +325,7 @@ def test_set_transaction_says_whether_changes_are_refused(up):
         db.execute("BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY")
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             db.execute("CREATE TABLE t (n INTEGER)")
-        db.execute("SET TRANSACTION READ WRITE; CREATE TABLE t (n INTEGER); COMMIT")
+        db.execute("ROLLBACK AND CHAIN; SET TRANSACTION READ WRITE; CREATE TABLE t (n INTEGER); COMMIT")
         db.execute("SET TRANSACTION READ ONLY")
         db.execute("INSERT INTO t VALUES (1)")
 

@@ -1220,6 +1220,8 @@ def test_a_transaction_that_is_rolled_back_changes_nothing(up):
             connection.execute("BEGIN")
             with pytest.raises(psycopg.Error, match="outside a transaction") if sql in LASTING else contextlib.nullcontext():
                 connection.execute(sql)
+            if sql in LASTING:
+                connection.execute("ROLLBACK AND CHAIN")
             connection.execute("SAVEPOINT s")
             with pytest.raises(psycopg.Error, match="outside a transaction"):
                 connection.execute("CREATE TABLE later (k INT)")

@@ -17,7 +17,7 @@ mod witness;
 mod worker;
 
 pub use access::history::{HistoryEntry, require_history_columns};
-pub use access::{Caller, Role};
+pub use access::{Caller, Role, read_setting};
 pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use std::time::Duration;
+
 use ballpark_catalog::{Access, PUBLIC, QUERY_HISTORY, Setting, Snapshot, Viewer};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -31,11 +33,14 @@ pub struct Caller {
     /// that a token is shown.
     #[serde(skip)]
     pub needs_prefix: bool,
+    /// The limit that the caller's connection has set itself. It cannot lift the one that an admin has set.
+    #[serde(skip)]
+    pub statement_timeout: Option<Duration>,
 }
 
 impl Caller {
     pub fn new(name: &str, role: Role) -> Self {
-        Self { name: name.into(), role, groups: Vec::new(), needs_prefix: false }
+        Self { name: name.into(), role, groups: Vec::new(), needs_prefix: false, statement_timeout: None }
     }
 
     /// Whether what is given to `grantee` is given to this caller.
@@ -120,7 +125,13 @@ impl Caller {
         let is_in_doubt = is_limit && of(&|to| self.is_user(to)).is_none();
         let is_name = |to: &str| to == self.name || to == self.name.to_lowercase();
         let doubtful = of(&|to| is_in_doubt && is_name(to) && to != PUBLIC && !self.is_in_group(to));
-        value.into_iter().chain(doubtful).reduce(f64::min).filter(|value| value.is_finite())
+        let asked = self.statement_timeout.filter(|_| setting == Setting::StatementTimeout);
+        value
+            .into_iter()
+            .chain(doubtful)
+            .chain(asked.map(|it| it.as_secs_f64()))
+            .reduce(f64::min)
+            .filter(|value| value.is_finite())
     }
 
     /// Refuses, with the code `forbidden`, a caller below `role`. `action` completes "may not ...".

@@ -17,6 +17,7 @@ use ballpark_plan::{Avoided, Statement};
 pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
 pub(crate) use self::statements::lists_projections;
+pub use self::statements::read as read_setting;
 use crate::Coordinator;
 
 /// `snapshot` is from [`Caller::sight_of`].

@@ -151,7 +151,8 @@ fn set(words: &[&str]) -> Result<Option<AccessChange>> {
     }))
 }
 
-fn read(setting: Setting, text: &str) -> Result<f64> {
+/// A setting's value, from a text in lower case with no spaces. `off` is infinite.
+pub fn read(setting: Setting, text: &str) -> Result<f64> {
     let (number, unit) =
         text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
     let number = number.parse::<f64>().ok();

@@ -314,7 +314,7 @@ async fn until_better_elsewhere(coordinator: &Coordinator, is_waiting: impl Fn()
 pub(super) async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
     let Some(timeout) = timeout else { return std::future::pending().await };
     tokio::time::sleep(timeout.saturating_sub(age)).await;
-    let advice = "stop at an error such as 1%, or ask an admin for ALTER USER ... SET statement_timeout";
+    let advice = "stop at an error such as 1%, raise any statement_timeout that you have SET, or ask an admin for ALTER USER ... SET statement_timeout";
     Error::user("timeout", format!("the query ran for longer than its user's limit of {timeout:?}; {advice}"))
 }
 

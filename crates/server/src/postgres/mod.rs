@@ -5,11 +5,13 @@
 //! messages and prepared statements of any size and number.
 
 mod cancel;
+mod command;
 mod copy;
 mod cursor;
 mod lists;
 mod pg_catalog;
 mod session;
+mod settings;
 mod transaction;
 mod values;
 mod wire;
@@ -32,7 +34,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
 };
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -81,11 +83,11 @@ impl Postgres {
     ) -> io::Result<()> {
         let greeting =
             timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
-        let Some(Greeted { wire, token, key, options }) = greeting.await?? else { return Ok(()) };
+        let Some(Greeted { wire, token, key, settings }) = greeting.await?? else { return Ok(()) };
         let cancels = self.gateway.coordinator.interruptible(key);
         let mut conversation = Conversation {
             wire,
-            session: Session::new(self.gateway.clone(), earshot, token, options),
+            session: Session::new(self.gateway.clone(), earshot, token, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
@@ -270,14 +272,11 @@ impl Conversation {
     }
 
     async fn ready(&mut self) -> io::Result<()> {
-        let status = if self.session.in_transaction() {
-            TransactionStatus::Transaction
-        } else {
+        if !self.session.in_transaction() {
             self.portals.clear();
-            TransactionStatus::Idle
-        };
+        }
         _ = (self.make_room(0), self.make_room_for_rows(None));
-        self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(self.session.status()))).await?;
         self.wire.flush().await
     }
 
@@ -289,8 +288,9 @@ impl Conversation {
             self.wire.send(Out::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
         }
         for (at, sql) in statements.iter().enumerate() {
+            self.session.require_runnable(sql)?;
             let reply =
-                self.run(sql, statements.get(at + 1).is_none_or(|next| session::commits(next))).await?;
+                self.run(sql, statements.get(at + 1).is_none_or(|next| command::commits(next))).await?;
             if let (Some(rows), Some(format)) = (&reply.rows, reply.copy) {
                 self.copy_out(rows, format).await?;
             } else if let Some(rows) = &reply.rows {
@@ -366,6 +366,7 @@ impl Conversation {
     }
 
     async fn describe(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
+        self.session.require_runnable(sql)?;
         match Cursor::of(sql)? {
             Some(Cursor::Fetch { name, .. }) => {
                 let portal = find(&mut self.portals, &name)?;
@@ -386,6 +387,7 @@ impl Conversation {
         if sql.is_empty() {
             return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
         }
+        self.session.require_runnable(&sql)?;
         self.moved.push(name.into());
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
@@ -493,7 +495,7 @@ impl Conversation {
     /// Runs a statement until it ends, or is cancelled, or the client goes away.
     async fn run_in_session(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         // The change before a COMMIT has taken effect, so it is too late to cancel.
-        let cancel = if session::commits(sql) { Cancel::never() } else { self.cancel.clone() };
+        let cancel = if command::commits(sql) { Cancel::never() } else { self.cancel.clone() };
         let mut reply = tokio::select! {
             reply = cancel.or(self.session.run(sql, ends_batch)) => reply?,
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),

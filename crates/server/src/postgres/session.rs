@@ -1,17 +1,16 @@
-//! What a PostgreSQL client's statements mean. Besides queries, drivers send settings, transactions and
-//! questions about `pg_catalog`, none of which the planner knows.
+//! One PostgreSQL connection's state, and what each command does to it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_cluster::{Caller, Unread};
 use ballpark_error::{Error, Result};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use pgwire::messages::response::TransactionStatus;
 
+use super::command::Command;
+use super::settings::{Assignment, Settings};
 use super::transaction::Transaction;
-use super::wire::SERVER_VERSION;
 use super::{copy, pg_catalog};
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
@@ -19,48 +18,11 @@ use crate::precision::{Precision, unknown_setting};
 use crate::text;
 use crate::whole::Whole;
 
-/// Settings that cannot be changed, and the values that describe Ballpark.
-pub const FIXED: [(&str, &str); 10] = [
-    ("client_encoding", "UTF8"),
-    ("datestyle", "ISO, YMD"),
-    ("extra_float_digits", "3"),
-    ("max_identifier_length", "63"),
-    ("max_index_keys", "32"),
-    ("search_path", "public"),
-    ("server_version", SERVER_VERSION),
-    ("standard_conforming_strings", "on"),
-    ("timezone", "UTC"),
-    ("transaction_isolation", "read committed"),
-];
-
-pub fn fixed_setting(name: &str) -> Option<&'static str> {
-    FIXED.iter().find(|(fixed, _)| *fixed == name).map(|(_, value)| *value)
-}
-
-/// Each savepoint keeps a copy.
-const LONGEST_VALUE: usize = 100;
-
-pub type Settings = BTreeMap<String, String>;
-
-/// Ballpark's settings among a connection's `options`, which libpq takes from PGOPTIONS.
-pub fn startup_settings(options: &str) -> Result<Settings> {
-    let words = options.split_whitespace().map(|word| word.trim_start_matches("-c").trim_start_matches("--"));
-    let mut settings = Settings::new();
-    for setting in words.filter_map(|word| word.strip_prefix("ballpark.")) {
-        let (name, value) = setting.split_once('=').unwrap_or((setting, ""));
-        Precision::default().with(name, value)?;
-        settings.insert(name.into(), value.into());
-    }
-    Ok(settings)
-}
-
 pub struct Session {
     gateway: Arc<Gateway>,
     earshot: Earshot,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
-    /// Ballpark's own settings, without their prefix: those that came with the connection, and those set since.
-    options: Settings,
     settings: Settings,
     transaction: Transaction,
     /// Who ran the last change. A failure must take that back even if the failure is that their token is gone.
@@ -90,151 +52,53 @@ impl Reply {
     }
 }
 
-enum Command {
-    Begin {
-        is_read_only: bool,
-    },
-    /// Whether the transaction is read-only from now on.
-    SetAccess(bool),
-    /// With `AND CHAIN`, the client is then in another transaction.
-    End {
-        commits: bool,
-        chains: bool,
-    },
-    Savepoint(String),
-    Release(String),
-    RollBackTo(String),
-    /// With no value, back to the default.
-    Set(String, Option<String>),
-    Show(String),
-    Deallocate(String),
-    Discard,
-    Copy,
-    /// One of these with words that are no part of it, such as the next statement's.
-    Malformed,
-    Catalog,
-    Planned,
-}
-
-impl Command {
-    fn of(sql: &str) -> Self {
-        let tokens = text::tokens(sql).unwrap_or_default().into_iter().map(|(token, _)| match token {
-            Token::Word(word) => word.value.to_lowercase(),
-            Token::SingleQuotedString(text) => text,
-            other => other.to_string(),
-        });
-        let tokens: Vec<_> = tokens.collect();
-        match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-            ["begin", modes @ ..] | ["start", "transaction", modes @ ..] if are_modes(modes) => {
-                Self::Begin { is_read_only: modes.contains(&"only") }
-            }
-            ["savepoint", name] => Self::Savepoint(name.to_string()),
-            ["release", name] | ["release", "savepoint", name] => Self::Release(name.to_string()),
-            [verb @ ("commit" | "end" | "rollback" | "abort"), "work" | "transaction", rest @ ..]
-            | [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] => {
-                let commits = ["commit", "end"].contains(verb);
-                match rest {
-                    [] | ["and", "no", "chain"] => Self::End { commits, chains: false },
-                    ["and", "chain"] => Self::End { commits, chains: true },
-                    ["to", name] | ["to", "savepoint", name] if *verb == "rollback" => {
-                        Self::RollBackTo(name.to_string())
-                    }
-                    _ => Self::Malformed,
-                }
-            }
-            ["set", "transaction", modes @ ..]
-                if are_modes(modes)
-                    && let Some(mode) = modes.iter().rfind(|it| ["only", "write"].contains(it)) =>
-            {
-                Self::SetAccess(*mode == "only")
-            }
-            ["set", "session", rest @ ..] | ["set", rest @ ..] => {
-                let setting = rest.strip_prefix(&["local"]).unwrap_or(rest);
-                match rest.iter().position(|word| matches!(*word, "=" | "to")) {
-                    _ if is_phrase(setting) => Self::Set(rest.join(" "), None),
-                    Some(at) if setting.splitn(2, |word| *word == rest[at]).all(is_list) => {
-                        Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat()))
-                    }
-                    _ => Self::Malformed,
-                }
-            }
-            ["reset", name @ ..] if is_list(name) || matches!(name, ["time", "zone"] | ["session", _]) => {
-                Self::Set(name.concat(), None)
-            }
-            ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
-            ["show", "ballpark", ".", name] => Self::Show(format!("ballpark.{name}")),
-            ["show", name] if !["tables", "views", "grants", "projections"].contains(name) => {
-                Self::Show(name.to_string())
-            }
-            ["deallocate", name] | ["deallocate", "prepare", name] => Self::Deallocate(name.to_string()),
-            ["begin" | "release" | "reset" | "deallocate", ..] | ["start", "transaction", ..] => {
-                Self::Malformed
-            }
-            ["discard", "all"] => Self::Discard,
-            ["copy", ..] => Self::Copy,
-            _ if pg_catalog::is_asked_by(sql) => Self::Catalog,
-            _ => Self::Planned,
-        }
-    }
-}
-
-/// Of a transaction. Only READ ONLY and READ WRITE have any effect, and only after BEGIN or SET TRANSACTION.
-fn are_modes(words: &[&str]) -> bool {
-    const WORDS: &str = "work transaction isolation level serializable repeatable read committed uncommitted \
-                         write only not deferrable ,";
-    words.iter().all(|word| WORDS.split(' ').any(|known| known == *word))
-}
-
-/// Whether there is punctuation between any two words, as in a setting's name or its value.
-fn is_list(words: &[&str]) -> bool {
-    words.split(|word| [",", ".", "%", "+", "-", "(", ")"].contains(word)).all(|run| run.len() <= 1)
-}
-
-/// The forms of SET that have no `=` or `TO` before their value.
-fn is_phrase(words: &[&str]) -> bool {
-    match words {
-        ["transaction", "snapshot", _] | ["constraints", _, "deferred" | "immediate"] => true,
-        ["transaction", modes @ ..] | ["characteristics", "as", modes @ ..] => are_modes(modes),
-        ["time", "zone", "interval", _, units @ ..] => {
-            matches!(units, [] | ["hour"] | ["hour", "to", "minute"])
-        }
-        ["time", "zone", value @ ..] | ["role" | "schema" | "names" | "authorization", value @ ..] => {
-            is_list(value)
-        }
-        _ => false,
-    }
-}
-
-pub fn commits(sql: &str) -> bool {
-    matches!(Command::of(sql), Command::End { commits: true, .. })
-}
-
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, options: Settings) -> Self {
-        Self {
-            gateway,
-            earshot,
-            token,
-            options,
-            settings: Settings::new(),
-            transaction: Transaction::default(),
-            changer: None,
-        }
+    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, settings: Settings) -> Self {
+        Self { gateway, earshot, token, settings, transaction: Transaction::default(), changer: None }
     }
 
     pub fn in_transaction(&self) -> bool {
         self.transaction.is_begun
     }
 
+    pub fn status(&self) -> TransactionStatus {
+        match self.transaction {
+            Transaction { has_failed: true, .. } => TransactionStatus::Error,
+            Transaction { is_begun: true, .. } => TransactionStatus::Transaction,
+            _ => TransactionStatus::Idle,
+        }
+    }
+
+    /// A transaction that has failed takes only the statements that end it, or that go back to before its failure.
+    pub fn require_runnable(&self, sql: &str) -> Result<()> {
+        let recovers = || matches!(Command::of(sql), Ok(Command::End { .. } | Command::RollBackTo(_)));
+        if !self.transaction.has_failed || sql.is_empty() || recovers() {
+            return Ok(());
+        }
+        let message = "this transaction has failed, and runs no more statements; end it with ROLLBACK";
+        Err(Error::user("failed_transaction", message))
+    }
+
     /// At the end of a message of statements, or at a Sync.
     pub fn end_batch(&mut self) {
         if !self.in_transaction() {
-            self.transaction = Transaction::default();
+            self.end_transaction();
         }
+    }
+
+    fn end_transaction(&mut self) {
+        self.transaction = Transaction::default();
+        self.settings.end_transaction();
+    }
+
+    fn begin_transaction(&mut self, is_read_only: bool) {
+        self.transaction.is_begun = true;
+        self.settings.begin_transaction(is_read_only);
     }
 
     /// When a statement has failed. Fails if anything stays.
     pub async fn abandon_batch(&mut self) -> Result<()> {
+        self.transaction.has_failed = self.in_transaction();
         if self.in_transaction() { Ok(()) } else { self.roll_back().await }
     }
 
@@ -250,10 +114,13 @@ impl Session {
             .map_err(Error::bug)?
     }
 
+    fn caller(&self) -> Result<Caller> {
+        let caller = self.gateway.authenticate(&self.token)?;
+        Ok(Caller { statement_timeout: self.settings.statement_timeout()?, ..caller })
+    }
+
     fn precision(&self, caller: &Caller) -> Result<Precision> {
-        let mut settings = self.options.iter().chain(&self.settings);
-        settings
-            .try_fold(self.gateway.precision(caller), |precision, (name, value)| precision.with(name, value))
+        self.settings.precision(self.gateway.precision(caller))
     }
 
     /// For rows that an earlier statement made, while they are sent. A fetch is never refused for them, since it frees them.
@@ -268,9 +135,9 @@ impl Session {
 
     /// The columns that running the statement would give, if it gives rows.
     pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
-        let caller = self.gateway.authenticate(&self.token)?;
-        let schema = match Command::of(sql) {
-            Command::Show(name) => self.show(&name, &caller)?.schema(),
+        let caller = self.caller()?;
+        let schema = match Command::of(sql)? {
+            Command::Show(column) | Command::SetConfig { column, .. } => one_text(&column, "")?.schema(),
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
                 self.gateway.describe(sql, self.precision(&caller)?, &caller).await?
@@ -282,59 +149,59 @@ impl Session {
 
     /// `ends_batch` says that no statement comes between it and the end of its batch.
     pub async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
-        let caller = self.gateway.authenticate(&self.token)?;
-        Ok(match Command::of(sql) {
-            Command::Begin { is_read_only } => {
-                self.transaction.is_begun = true;
-                self.transaction.is_read_only |= is_read_only;
+        let caller = self.caller()?;
+        Ok(match Command::of(sql)? {
+            // If a mode is refused, the transaction has begun and failed. A script's next statements must not run outside one.
+            Command::Begin(modes) => {
+                self.begin_transaction(self.settings.is_read_only());
+                self.assign(&modes)?;
                 Reply::tag("BEGIN")
             }
-            Command::SetAccess(is_read_only) => {
-                self.transaction.is_read_only = is_read_only;
-                let notice = "SET TRANSACTION lasts only for its transaction, and none has been begun";
-                Reply { notice: (!self.in_transaction()).then(|| notice.into()), ..Reply::tag("SET") }
-            }
             Command::End { commits, chains } => {
-                let (is_begun, is_read_only) =
-                    (chains && self.in_transaction(), chains && self.transaction.is_read_only);
+                let commits = commits && !self.transaction.has_failed;
+                let (chains, is_read_only) = (chains && self.in_transaction(), self.settings.is_read_only());
                 let outcome = if commits { Ok(()) } else { self.roll_back().await };
-                self.transaction = Transaction::default();
-                (self.transaction.is_begun, self.transaction.is_read_only) = (is_begun, is_read_only);
+                self.end_transaction();
+                if chains {
+                    self.begin_transaction(is_read_only);
+                }
                 outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
             }
             Command::Savepoint(name) => {
-                self.transaction.set_savepoint(&name, self.settings.clone());
+                self.transaction.set_savepoint(&name, self.settings.clone())?;
                 Reply::tag("SAVEPOINT")
             }
             Command::Release(name) => {
-                self.transaction.release(&name);
+                self.transaction.release(&name)?;
                 Reply::tag("RELEASE")
             }
-            Command::RollBackTo(name) => match self.transaction.release(&name) {
-                Some(settings) => {
-                    self.settings = settings;
-                    self.transaction.set_savepoint(&name, self.settings.clone());
-                    Reply::tag("ROLLBACK")
-                }
-                None => {
-                    let notice = "that savepoint is not known, so the settings stay as they are";
-                    Reply { notice: Some(notice.into()), ..Reply::tag("ROLLBACK") }
-                }
-            },
-            Command::Set(name, value) => {
-                self.transaction.settings.get_or_insert_with(|| self.settings.clone());
-                Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
+            Command::RollBackTo(name) => {
+                self.settings = self.transaction.roll_back_to(&name)?;
+                Reply::tag("ROLLBACK")
             }
-            Command::Show(name) => Reply::rows(self.show(&name, &caller)?),
+            Command::Set(assignments) => {
+                self.assign(&assignments)?;
+                let is_brief = !self.in_transaction() && assignments.iter().any(|it| it.is_local);
+                let notice = "this SET lasts only for its transaction, and none has been begun";
+                Reply { notice: is_brief.then(|| notice.into()), ..Reply::tag("SET") }
+            }
+            Command::SetConfig { assignment, column } => {
+                self.settings_to_change().assign(&assignment)?;
+                let value = self.value_of(&assignment.name, &caller)?.or(assignment.value);
+                Reply::rows(one_text(&column, &value.unwrap_or_default())?)
+            }
+            Command::ResetAll => {
+                self.settings_to_change().reset_all();
+                Reply::tag("RESET")
+            }
+            Command::Show(name) => {
+                let value = self.value_of(&name, &caller)?.ok_or_else(|| unknown_setting(&name))?;
+                Reply::rows(one_text(&name, &value)?)
+            }
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
             Command::Discard => {
-                self.settings.clear();
+                self.settings_to_change().reset_all();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
-            }
-            Command::Malformed => {
-                let message =
-                    format!("this {} cannot be read; is a semicolon missing after it?", text::verb(sql));
-                return Err(Error::user("bad_sql", message));
             }
             Command::Copy => {
                 let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);
@@ -381,12 +248,12 @@ impl Session {
     }
 
     async fn change(&mut self, sql: &str, ends_batch: bool, caller: Caller) -> Result<Whole> {
-        let Self { gateway, transaction, earshot, changer, .. } = self;
+        let Self { gateway, settings, transaction, earshot, changer, .. } = self;
         let load_id = format!("{:032x}", rand::random::<u128>());
         let running = gateway.change(sql, &load_id, &caller, earshot.clone());
         let judging = async {
             check_length(sql)?;
-            if transaction.is_read_only {
+            if settings.is_read_only() {
                 return Err(Error::user("read_only", "this transaction is READ ONLY"));
             }
             let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
@@ -402,40 +269,30 @@ impl Session {
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
-        pg_catalog::answer(sql, self.gateway.relations(caller).await?, &self.gateway.coordinator, caller)
-            .await
+        let relations = self.gateway.relations(caller).await?;
+        pg_catalog::answer(sql, relations, self.settings.shown(), &self.gateway.coordinator, caller).await
     }
 
-    /// Returns a notice if the setting is one that Ballpark ignores.
-    fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<String>> {
-        match (name, name.strip_prefix("ballpark."), value.filter(|value| *value != "default")) {
-            ("all", ..) => self.settings.clear(),
-            (_, Some(_), Some(value)) if value.len() > LONGEST_VALUE => {
-                return Err(Error::user("bad_value", format!("that value is too long for {name}")));
-            }
-            (_, Some(own), Some(value)) => {
-                Precision::default().with(own, value)?;
-                self.settings.insert(own.into(), value.into());
-            }
-            (_, Some(own), None) if Precision::default().show(own).is_some() => {
-                drop(self.settings.remove(own))
-            }
-            _ if name.contains("ballpark") => return Err(unknown_setting(name)),
-            ("application_name" | "extra_float_digits", ..) => {}
-            (.., Some(value)) if fixed_setting(name).is_some_and(|it| it.eq_ignore_ascii_case(value)) => {}
-            _ => return Ok(Some(format!("{name} has no effect in Ballpark"))),
-        }
-        Ok(None)
+    /// Notes the settings as they are, for a rollback.
+    fn settings_to_change(&mut self) -> &mut Settings {
+        self.transaction.settings.get_or_insert_with(|| self.settings.clone());
+        &mut self.settings
     }
 
-    fn show(&self, name: &str, caller: &Caller) -> Result<RecordBatch> {
-        let value = match name.strip_prefix("ballpark.") {
+    fn assign(&mut self, assignments: &[Assignment]) -> Result<()> {
+        assignments.iter().try_for_each(|assignment| self.settings_to_change().assign(assignment))
+    }
+
+    fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {
+        Ok(match setting.strip_prefix("ballpark.") {
             Some(own) => self.precision(caller)?.show(own),
-            None => fixed_setting(name).map(String::from),
-        };
-        let value = value.ok_or_else(|| unknown_setting(name))?;
-        Ok(RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
+            None => self.settings.shown().remove(setting),
+        })
     }
+}
+
+fn one_text(column: &str, value: &str) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_from_iter([(column, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
 }
 
 /// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.

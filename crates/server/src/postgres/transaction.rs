@@ -11,7 +11,7 @@ use ballpark_cluster::Caller;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
 
-use super::session::Settings;
+use super::settings::Settings;
 use crate::gateway::Gateway;
 
 /// Some drivers set one before each statement, and release none. The oldest are forgotten.
@@ -23,11 +23,12 @@ const LONGEST_NAME: usize = 63;
 pub struct Transaction {
     /// Whether a BEGIN has made it outlast its batch.
     pub is_begun: bool,
-    pub is_read_only: bool,
+    /// Whether a statement has failed since that BEGIN. A COMMIT then rolls back.
+    pub has_failed: bool,
     has_savepoint: bool,
-    /// Each has a name, and Ballpark's settings as they were. Nothing else is changed after one.
+    /// Each has a name, and the settings as they were. Nothing else is changed after one.
     savepoints: VecDeque<(String, Settings)>,
-    /// Ballpark's settings as they were, if it has changed any.
+    /// The settings as they were, if it has changed any.
     pub settings: Option<Settings>,
     /// The oldest first.
     added: Vec<Added>,
@@ -98,17 +99,34 @@ impl Transaction {
         }
     }
 
-    pub fn set_savepoint(&mut self, name: &str, settings: Settings) {
+    pub fn set_savepoint(&mut self, name: &str, settings: Settings) -> Result<()> {
+        if !self.is_begun {
+            return Err(Error::user("no_transaction", "a savepoint needs a transaction; send BEGIN first"));
+        }
         self.has_savepoint = true;
         self.savepoints.truncate(MOST_SAVEPOINTS - 1);
         self.savepoints.push_front((name.chars().take(LONGEST_NAME).collect(), settings));
+        Ok(())
     }
 
     /// Forgets the newest savepoint of this name and those after it, and returns the settings that it had.
-    pub fn release(&mut self, name: &str) -> Option<Settings> {
+    pub fn release(&mut self, name: &str) -> Result<Settings> {
         let name = String::from_iter(name.chars().take(LONGEST_NAME));
-        let at = self.savepoints.iter().position(|(known, _)| *known == name)?;
-        self.savepoints.drain(..=at).next_back().map(|(_, settings)| settings)
+        let at = self.savepoints.iter().position(|(known, _)| *known == name);
+        let released = at.and_then(|at| self.savepoints.drain(..=at).next_back());
+        released.map(|(_, settings)| settings).ok_or_else(|| {
+            let message =
+                format!("there is no savepoint \"{name}\" among this transaction's last {MOST_SAVEPOINTS}");
+            Error::user("unknown_savepoint", message)
+        })
+    }
+
+    /// Returns the settings to go back to. A failed transaction sets no savepoint, so its failure is undone too.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
+        let settings = self.release(name)?;
+        self.set_savepoint(name, settings.clone())?;
+        self.has_failed = false;
+        Ok(settings)
     }
 
     fn owns(&self, table: &str, gateway: &Gateway) -> bool {

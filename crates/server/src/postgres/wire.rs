@@ -20,13 +20,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
-use super::session::{Settings, startup_settings};
+use super::settings::{SERVER_VERSION, Settings};
 use crate::door::{Held, Visitor};
 use crate::earshot::HEARTBEAT;
 use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
 
-/// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
-pub const SERVER_VERSION: &str = "15.0";
 const READ_AHEAD: usize = 32;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const MAX_PASSWORD_BYTES: usize = MAX_TOKEN_BYTES + 1024;
@@ -42,7 +40,7 @@ pub struct Greeted {
     pub token: String,
     /// What will cancel its queries.
     pub key: Interrupt,
-    pub options: Settings,
+    pub settings: Settings,
 }
 
 /// Authenticates a client. `None` if it was refused, or came only to cancel a query.
@@ -54,10 +52,10 @@ pub async fn greet(
 ) -> io::Result<Option<Greeted>> {
     let must_be_secure = tls.is_some();
     let Some(mut client) = negotiate_tls::<()>(socket, tls).await? else { return Ok(None) };
-    let options = match client.next().await.transpose()? {
+    let settings = match client.next().await.transpose()? {
         Some(In::Startup(startup)) => {
             protocol_negotiation(&mut client, &startup).await?;
-            startup_settings(startup.parameters.get("options").map_or("", String::as_str))
+            Settings::at_startup(&startup.parameters)
         }
         // Most clients send these in the clear, whatever the connection that they cancel.
         Some(In::CancelRequest(request)) => {
@@ -80,8 +78,8 @@ pub async fn greet(
     let token = password.into_password()?.password;
     let welcome =
         server.gateway.authenticate(&token).and_then(|caller| visitor.welcome(&caller.name, &token));
-    let options = match welcome.and(options) {
-        Ok(options) => options,
+    let settings = match welcome.and(settings) {
+        Ok(settings) => settings,
         Err(refusal) => return client.send(error("FATAL", &refusal)).await.map(|()| None),
     };
 
@@ -92,9 +90,10 @@ pub async fn greet(
     let mut parameters = DefaultServerParameterProvider::default();
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
     parameters.is_superuser = false;
+    parameters.default_transaction_read_only = settings.is_read_only();
     finish_authentication(&mut client, &parameters).await?;
     let framed = client.map_codec(|codec| Bounded::new(codec, 2 * MAX_SQL_BYTES, visitor));
-    Ok(Some(Greeted { wire: Wire { framed, early: VecDeque::new() }, token, key, options }))
+    Ok(Some(Greeted { wire: Wire { framed, early: VecDeque::new() }, token, key, settings }))
 }
 
 impl Wire {
@@ -266,6 +265,9 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "unknown_column") => "42703",
         (_, "unknown_statement") => "26000",
         (_, "read_only") => "25006",
+        (_, "no_transaction") => "25P01",
+        (_, "failed_transaction") => "25P02",
+        (_, "unknown_savepoint") => "3B001",
         (_, "table_exists") => "42P07",
         (_, "overflow") => "22003",
         (_, "division_by_zero") => "22012",

@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::plain::{MakePlain, is_postgresqls};
-use super::session::FIXED;
+use super::settings::Shown;
 use super::values::pg_type;
 use crate::relations::Relation;
 use crate::text;
@@ -82,6 +82,7 @@ fn too_large() -> Error {
 pub async fn answer(
     sql: &str,
     relations: Vec<Relation>,
+    settings: Shown,
     coordinator: &Coordinator,
     caller: &Caller,
 ) -> Result<RecordBatch> {
@@ -95,7 +96,7 @@ pub async fn answer(
     let (relations, begun) = (Arc::<[_]>::from(relations), Notify::new());
     let asking = coordinator.compute_listing(caller, || {
         begun.notify_one();
-        ask(sql.into(), relations.clone(), caller.clone())
+        ask(sql.into(), relations.clone(), settings.clone(), caller.clone())
     });
     let overdue = async {
         if timeout(2 * MAX_TIME, begun.notified()).await.is_ok() {
@@ -108,7 +109,12 @@ pub async fn answer(
     }
 }
 
-async fn ask(sql: String, relations: Arc<[Relation]>, caller: Caller) -> Result<RecordBatch> {
+async fn ask(
+    sql: String,
+    relations: Arc<[Relation]>,
+    settings: Shown,
+    caller: Caller,
+) -> Result<RecordBatch> {
     // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
     ballpark_plan::check_limits(&sql)
         .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
@@ -118,13 +124,13 @@ async fn ask(sql: String, relations: Arc<[Relation]>, caller: Caller) -> Result<
     }
     plain::require_no_computing(&query)?;
     plain::require_no_table(&query, &relations)?;
-    let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
+    let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations, &settings));
     let plain = plain::printed(query);
     ballpark_plan::check_limits(&plain)?;
     if may_multiply(&plain) {
         return Err(too_large());
     }
-    let mut session = context(&relations, &caller).await?.state();
+    let mut session = context(&relations, &settings, &caller).await?.state();
     // Its numbers are those of any other query: none wraps round or is cut short.
     session.register_expr_planner(Arc::new(ballpark_sql::Dialect))?;
     let plan = ballpark_sql::adapt(session.create_logical_plan(&plain).await?)?;
@@ -181,7 +187,7 @@ fn parse(sql: &str) -> Result<Query> {
     }
 }
 
-async fn context(tables: &[Relation], caller: &Caller) -> Result<SessionContext> {
+async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Result<SessionContext> {
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .with_batch_size(BATCH_ROWS)
@@ -221,9 +227,7 @@ async fn context(tables: &[Relation], caller: &Caller) -> Result<SessionContext>
         ("type_modifier", numbers(types().map(|(_, modifier)| modifier.into()))),
     ];
     context.register_batch("ballpark_columns", RecordBatch::try_from_iter(rows)?)?;
-    let (setting, value): (Vec<_>, Vec<_>) = FIXED.into_iter().unzip();
-    let rows = [("name", setting), ("setting", value)]
-        .map(|(name, texts)| (name, Arc::new(StringArray::from(texts)) as _));
+    let rows = [("name", names(settings.keys())), ("setting", names(settings.values()))];
     context.register_batch("ballpark_settings", RecordBatch::try_from_iter(rows)?)?;
     for view in VIEWS.iter() {
         context.sql(view).await?;

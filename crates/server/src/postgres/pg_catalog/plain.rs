@@ -13,8 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::{Relation, absent, has_view, oid, parse, plain_name, privileges};
-use crate::postgres::session::fixed_setting;
-use crate::postgres::wire::SERVER_VERSION;
+use crate::postgres::settings::{SERVER_VERSION, Shown};
 
 /// The value of a function that is the same for everything in Ballpark.
 pub fn constant(function: &str) -> Option<Value> {
@@ -221,13 +220,14 @@ fn aggregate(query: &mut Query) {
 
 pub struct MakePlain<'a> {
     relations: &'a [Relation],
+    settings: &'a Shown,
     /// For each query that is being visited, the tables that were removed from it.
     removed: Vec<Vec<String>>,
 }
 
 impl<'a> MakePlain<'a> {
-    pub fn new(relations: &'a [Relation]) -> Self {
-        Self { relations, removed: Vec::new() }
+    pub fn new(relations: &'a [Relation], settings: &'a Shown) -> Self {
+        Self { relations, settings, removed: Vec::new() }
     }
 
     /// The id of a table that is given by name. Clients also ask this of PostgreSQL's own catalogs, which have none.
@@ -338,10 +338,13 @@ impl<'a> MakePlain<'a> {
                 {
                     return None;
                 }
-                let setting =
-                    || fixed_setting(&string(first)?.to_lowercase()).filter(|_| name == "current_setting");
+                let setting = || {
+                    self.settings
+                        .get(string(first)?.to_lowercase().as_str())
+                        .filter(|_| name == "current_setting")
+                };
                 let is_strict = !["coalesce", "count"].contains(&name.as_str());
-                let known = setting().map(text).or(constant(&name)).map(Expr::value);
+                let known = setting().map(|value| text(value)).or(constant(&name)).map(Expr::value);
                 known.or_else(|| (is_strict && is_null(first)).then(null))
             }
             _ => None,

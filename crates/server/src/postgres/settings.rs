@@ -1,0 +1,326 @@
+//! A connection's settings, from its startup message, `SET`, `set_config` and the modes of a transaction.
+//!
+//! A client that is told `SET` goes on to rely on it, and drivers do not show notices. So a setting is honoured or
+//! refused. Only those in [`HARMLESS`] are ignored, since they can change neither an answer nor what a statement may do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballpark_catalog::Setting;
+use ballpark_cluster::read_setting;
+use ballpark_error::{Error, Result};
+use ballpark_timezone::Zone;
+
+use crate::precision::{Precision, SETTINGS, unknown_setting};
+
+/// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
+pub const SERVER_VERSION: &str = "15.0";
+pub const READ_ONLY: &str = "transaction_read_only";
+const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+const TIMEOUT: &str = "statement_timeout";
+/// Each savepoint keeps a copy of every value.
+const LONGEST_VALUE: usize = 100;
+
+/// Labels, and the tuning of parts that Ballpark does not have. No transaction holds a lock, so none waits for one, and
+/// an idle one is in nobody's way. Floats always have all their digits, and every commit is durable.
+const HARMLESS: [&str; 17] = [
+    "application_name",
+    "client_min_messages",
+    "constraints",
+    "default_transaction_deferrable",
+    "extra_float_digits",
+    "geqo",
+    "idle_in_transaction_session_timeout",
+    "jit",
+    "lc_messages",
+    "lock_timeout",
+    "max_parallel_workers_per_gather",
+    "synchronous_commit",
+    "tcp_keepalives_count",
+    "tcp_keepalives_idle",
+    "tcp_keepalives_interval",
+    "transaction_deferrable",
+    "work_mem",
+];
+
+/// The values that describe Ballpark, whatever has been set.
+const FIXED: [(&str, &str); 12] = [
+    ("client_encoding", "UTF8"),
+    ("datestyle", "ISO, YMD"),
+    ("default_transaction_isolation", "read committed"),
+    ("extra_float_digits", "3"),
+    ("intervalstyle", "postgres"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+    ("search_path", "public"),
+    ("server_version", SERVER_VERSION),
+    ("standard_conforming_strings", "on"),
+    ("timezone", "UTC"),
+    ("transaction_isolation", "read committed"),
+];
+
+/// The present values of PostgreSQL's own settings, by name.
+pub type Shown = BTreeMap<&'static str, String>;
+
+pub struct Assignment {
+    pub name: String,
+    /// `None` goes back to the value that the connection began with.
+    pub value: Option<String>,
+    /// Whether it lasts only until its transaction ends.
+    pub is_local: bool,
+}
+
+impl Assignment {
+    pub fn new(name: &str, value: Option<&str>, is_local: bool) -> Self {
+        Self { name: name.to_lowercase(), value: value.map(String::from), is_local }
+    }
+}
+
+/// The values of the settings that are honoured. Each of the three layers hides those before it.
+#[derive(Clone, Default)]
+pub struct Settings {
+    startup: BTreeMap<String, String>,
+    session: BTreeMap<String, Option<String>>,
+    local: BTreeMap<String, Option<String>>,
+}
+
+impl Settings {
+    /// Takes the parameters of a startup message. Its `options` are what libpq finds in PGOPTIONS.
+    pub fn at_startup(parameters: &BTreeMap<String, String>) -> Result<Self> {
+        let options = split_options(parameters.get("options").map_or("", String::as_str));
+        let options = options.iter().filter(|word| *word != "-c").map(|word| {
+            let option = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word);
+            let (name, value) = option.split_once('=').unwrap_or((option, ""));
+            (name.replace('-', "_"), value)
+        });
+        // JDBC sends its machine's zone unasked, always beside this DateStyle, and has no way to leave it out. The reply
+        // tells it that the session is in UTC. A zone that a user has asked for, as by PGTZ, is judged like a SET.
+        let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style == "ISO");
+        let is_setting = |name: &str| match name {
+            "user" | "database" | "options" => false,
+            "TimeZone" => !is_jdbc,
+            _ => !name.starts_with("_pq_."),
+        };
+        let others = parameters.iter().filter(|(name, _)| is_setting(name));
+        let mut settings = Self::default();
+        for (name, value) in options.chain(others.map(|(name, value)| (name.clone(), value.as_str()))) {
+            // No transaction has begun, so its mode can only be meant as the default.
+            let name = name.to_lowercase();
+            let name = if name == READ_ONLY { DEFAULT_READ_ONLY.into() } else { name };
+            if let Some(value) = Rule::of(&name)?.value_to_keep(&name, value)? {
+                settings.startup.insert(name, value);
+            }
+        }
+        Ok(settings)
+    }
+
+    pub fn assign(&mut self, Assignment { name, value, is_local }: &Assignment) -> Result<()> {
+        let rule = Rule::of(name)?;
+        let value = value.as_ref().map(|value| rule.value_to_keep(name, value)).transpose()?.flatten();
+        if matches!(rule, Rule::Harmless | Rule::Fixed { .. }) {
+            return Ok(());
+        }
+        self.local.remove(name);
+        let layer = if *is_local || name == READ_ONLY { &mut self.local } else { &mut self.session };
+        layer.insert(name.clone(), value);
+        Ok(())
+    }
+
+    /// The transaction keeps its mode.
+    pub fn reset_all(&mut self) {
+        self.session.clear();
+        self.local.retain(|name, _| name == READ_ONLY);
+    }
+
+    /// The mode then holds for the whole transaction, even if the default is changed in it.
+    pub fn begin_transaction(&mut self, is_read_only: bool) {
+        self.local.insert(READ_ONLY.into(), Some(on_or_off(is_read_only)));
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.local.clear();
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.get(READ_ONLY).or(self.get(DEFAULT_READ_ONLY)) == Some("on")
+    }
+
+    pub fn statement_timeout(&self) -> Result<Option<Duration>> {
+        self.get(TIMEOUT).map_or(Ok(None), timeout)
+    }
+
+    /// Starts from the precision that an admin has set for the user.
+    pub fn precision(&self, usual: Precision) -> Result<Precision> {
+        SETTINGS.iter().try_fold(usual, |precision, name| {
+            self.get(&format!("ballpark.{name}")).map_or(Ok(precision), |value| precision.with(name, value))
+        })
+    }
+
+    pub fn shown(&self) -> Shown {
+        let mut shown = Shown::from(FIXED.map(|(name, value)| (name, value.into())));
+        shown.insert(READ_ONLY, on_or_off(self.is_read_only()));
+        shown.insert(DEFAULT_READ_ONLY, self.get(DEFAULT_READ_ONLY).unwrap_or("off").into());
+        shown.insert(TIMEOUT, self.get(TIMEOUT).unwrap_or("0").into());
+        shown
+    }
+
+    fn get(&self, name: &str) -> Option<&str> {
+        let assigned = self.local.get(name).or(self.session.get(name)).and_then(Option::as_ref);
+        assigned.or(self.startup.get(name)).map(String::as_str)
+    }
+}
+
+/// What Ballpark does about a setting.
+enum Rule {
+    /// One of Ballpark's own, without its prefix.
+    Precision(&'static str),
+    ReadOnly,
+    Timeout,
+    /// Only a value that describes what Ballpark does anyway is accepted.
+    Fixed {
+        accepts: fn(&str) -> bool,
+        advice: &'static str,
+    },
+    Harmless,
+}
+
+impl Rule {
+    fn of(name: &str) -> Result<Self> {
+        const ONE_USER: &str = "a connection has the rights of its token; connect with that user's token";
+        let fixed = |accepts: fn(&str) -> bool, advice| Self::Fixed { accepts, advice };
+        Ok(match name {
+            READ_ONLY | DEFAULT_READ_ONLY => Self::ReadOnly,
+            TIMEOUT => Self::Timeout,
+            "client_encoding" => fixed(needs_no_conversion, "all text is UTF-8; set it to UTF8"),
+            "datestyle" => fixed(is_iso, "dates are written as ISO 8601; for another form, use strftime"),
+            "intervalstyle" => fixed(|style| style.eq_ignore_ascii_case("postgres"), "leave it as postgres"),
+            "role" => fixed(|role| role == "none", ONE_USER),
+            "session_authorization" => fixed(|_| false, ONE_USER),
+            "search_path" => {
+                fixed(has_public, "every table is in the schema public, so the path must include it")
+            }
+            "standard_conforming_strings" => fixed(
+                |value| boolean(value) == Some(true),
+                "a backslash is an ordinary character; leave it on",
+            ),
+            "timezone" => fixed(
+                |zone| zone == "0" || Zone::named(zone).is_ok_and(|zone| zone.is_utc()),
+                "every session is in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'",
+            ),
+            "transaction_isolation" | "default_transaction_isolation" => fixed(
+                |level| ["read committed", "read uncommitted"].contains(&level.to_lowercase().as_str()),
+                "each statement reads its own snapshot; ask for READ COMMITTED",
+            ),
+            _ if HARMLESS.contains(&name) => Self::Harmless,
+            _ if name.contains("ballpark") => {
+                let own = SETTINGS.into_iter().find(|own| name.strip_prefix("ballpark.") == Some(own));
+                Self::Precision(own.ok_or_else(|| unknown_setting(name))?)
+            }
+            _ => {
+                let message = format!("Ballpark has no setting {name:.100}; leave it out");
+                return Err(Error::user("unsupported", message));
+            }
+        })
+    }
+
+    /// `None` if the value is accepted, and nothing depends on it.
+    fn value_to_keep(&self, name: &str, value: &str) -> Result<Option<String>> {
+        match self {
+            Self::Harmless => Ok(None),
+            Self::Fixed { accepts, .. } if accepts(value) => Ok(None),
+            Self::Fixed { advice, .. } => {
+                Err(Error::user("unsupported", format!("{name} cannot be '{value:.100}': {advice}")))
+            }
+            _ if value.len() > LONGEST_VALUE => {
+                Err(Error::user("bad_value", format!("that value is too long for {name}")))
+            }
+            Self::Precision(own) => Precision::default().with(own, value).map(|_| Some(value.into())),
+            Self::Timeout => timeout(value).map(|_| Some(value.into())),
+            Self::ReadOnly => match boolean(value) {
+                Some(is_on) => Ok(Some(on_or_off(is_on))),
+                None => Err(Error::user("bad_value", format!("{name} is on or off"))),
+            },
+        }
+    }
+}
+
+/// Splits at spaces. A backslash escapes the character after it.
+fn split_options(options: &str) -> Vec<String> {
+    let (mut words, mut word, mut characters) = (Vec::new(), String::new(), options.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.into_iter().chain([word]).filter(|word| !word.is_empty()).collect()
+}
+
+pub fn boolean(value: &str) -> Option<bool> {
+    match value.to_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+fn on_or_off(is_on: bool) -> String {
+    if is_on { "on" } else { "off" }.into()
+}
+
+/// As in PostgreSQL, a bare number is in milliseconds, and 0 is no limit.
+fn timeout(value: &str) -> Result<Option<Duration>> {
+    let value = value.replace(' ', "").to_lowercase();
+    if value.trim_end_matches(char::is_alphabetic) == "0" {
+        return Ok(None);
+    }
+    let unit = if value.ends_with(char::is_alphabetic) { "" } else { "ms" };
+    let seconds = read_setting(Setting::StatementTimeout, &format!("{value}{unit}"))?;
+    Ok(seconds.is_finite().then(|| Duration::from_secs_f64(seconds)))
+}
+
+/// SQL_ASCII asks for the server's bytes as they are. psql does so in the C locale.
+fn needs_no_conversion(encoding: &str) -> bool {
+    let name = encoding.replace(|it: char| !it.is_ascii_alphanumeric(), "").to_lowercase();
+    ["utf8", "unicode", "sqlascii"].contains(&name.as_str())
+}
+
+/// The order of day and month does not matter, since SQL takes only dates that begin with their year.
+fn is_iso(style: &str) -> bool {
+    style.to_lowercase().split(',').all(|part| ["iso", "ymd", "mdy", "dmy"].contains(&part.trim()))
+}
+
+/// PostgreSQL too passes over the schemas of a path that do not exist.
+fn has_public(path: &str) -> bool {
+    path.split(',')
+        .map(str::trim)
+        .any(|schema| schema.eq_ignore_ascii_case("public") || schema == "\"public\"")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_startup(parameters: &[(&str, &str)]) -> Result<Settings> {
+        Settings::at_startup(&parameters.iter().map(|&(name, value)| (name.into(), value.into())).collect())
+    }
+
+    #[test]
+    fn only_the_zone_that_jdbc_sends_unasked_is_let_through() {
+        let (style, zone) = (("DateStyle", "ISO"), ("TimeZone", "Asia/Tokyo"));
+        assert!(at_startup(&[style, zone]).is_ok());
+        assert!(at_startup(&[zone]).is_err());
+        assert!(at_startup(&[style, zone, ("options", "-c TimeZone=Asia/Tokyo")]).is_err());
+    }
+
+    #[test]
+    fn options_and_parameters_are_read_in_each_spelling() {
+        let options = r"-cstatement_timeout=2\ s  --default-transaction-read-only=yes -c ballpark.until=5%";
+        let parameters = [("options", options), ("ballpark.until", "1%"), ("client_encoding", "'utf-8'")];
+        let settings = at_startup(&parameters).unwrap();
+        assert!(settings.is_read_only());
+        assert_eq!(settings.statement_timeout(), Ok(Some(Duration::from_secs(2))));
+        assert_eq!(settings.precision(Precision::default()).unwrap().until, Some(0.01));
+    }
+}
