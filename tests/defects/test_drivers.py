@@ -261,10 +261,13 @@ def test_a_cursor_whose_fetch_has_failed_gives_no_more_rows(up):
     with postgres(cluster, cluster.token, autocommit=False) as db:
         db.execute("DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id")
         db.execute("DECLARE other CURSOR FOR SELECT id FROM t ORDER BY id")
+        db.execute("SAVEPOINT s")
         with pytest.raises(psycopg.errors.CharacterNotInRepertoire):
             db.execute("FETCH 5990 FROM c")
+        db.execute("ROLLBACK TO s")
         with pytest.raises(psycopg.errors.InvalidSqlStatementName):
             db.execute("FETCH ALL FROM c")
+        db.execute("ROLLBACK TO s")
         assert len(db.execute("FETCH ALL FROM other").fetchall()) == 6000
 
 

@@ -229,7 +229,7 @@ def test_L01_no_request_for_rows_hides_a_write(up):
         connection.execute("BEGIN")
         with pytest.raises(psycopg.Error):
             connection.execute("DECLARE c CURSOR FOR DELETE FROM t")
-        for still_open in ["COMMIT AND CHAIN", "ROLLBACK WORK TO s", "ROLLBACK AND CHAIN"]:
+        for still_open in ["COMMIT AND CHAIN; SAVEPOINT s", "ROLLBACK WORK TO s", "ROLLBACK AND CHAIN"]:
             connection.execute(still_open)
             with pytest.raises(psycopg.Error, match="outside a transaction"):
                 connection.execute("DELETE FROM t")

@@ -276,9 +276,10 @@ def test_S10_a_user_who_is_shut_out_has_no_way_in(up):
     ada = cluster.issue("ada", "admin")
     with contextlib.closing(postgres(cluster, ada, autocommit=False)) as db:
         db.execute("DECLARE c CURSOR FOR SELECT * FROM orders")
-        db.execute("FETCH 1 FROM c")
+        db.execute("FETCH 1 FROM c; SAVEPOINT s")
         cluster.sql("ALTER USER ada SET max_queries = 0")
         for sql in ["FETCH ALL FROM c", "SELECT relname FROM pg_class"]:
+            db.execute("ROLLBACK TO s")
             with pytest.raises(psycopg.Error, match="shut out"):
                 db.execute(sql)
     routes = ["GET /v1/backup", "GET /v1/status", "GET /v1/tables/orders/schema", "GET /v1/saved", "PUT /v1/partitions/4096"]

@@ -42,6 +42,8 @@ def test_U01_a_text_that_names_its_zone_is_read_by_those_rules(cluster, text):
         f"to_timestamp({text})",
         f"to_timestamp_millis({text})",
         f"to_timestamp(to_unixtime({text}))",
+        f"GREATEST(from_unixtime(0), {text})",
+        f"LAG(now(), 1, '{NOON}' || '') OVER (ORDER BY written)",
     ]:
         assert cluster.sql(f"SELECT hour({time}) FROM notes") == [[19]], time
 

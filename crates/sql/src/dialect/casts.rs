@@ -141,6 +141,8 @@ impl Adapter {
             Kernel::InDays.apply(operand)
         } else if of.is_string() && neighbours.iter().any(DataType::is_binary) {
             respell(operand, Spelling::ForBytes)
+        } else if of.is_string() && neighbours.iter().any(|it| matches!(it, DataType::Timestamp(..))) {
+            respell(operand, Spelling::ForZoneName)
         }
     }
 

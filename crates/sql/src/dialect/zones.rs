@@ -78,6 +78,13 @@ fn local_times<'a>(
 impl Adapter {
     /// Some of DataFusion's functions read a text as a time by themselves. A zone that it names is resolved first.
     pub fn resolve_zone_names(&self, expr: &mut Expr) -> Planned<()> {
+        // The default of LAG or LEAD.
+        if let Expr::WindowFunction(call) = expr
+            && let [value, _, default @ ..] = call.params.args.as_mut_slice()
+            && self.type_of(value).is_temporal()
+        {
+            self.respell_texts(default, Spelling::ForZoneName);
+        }
         let Expr::ScalarFunction(call) = expr else { return Ok(()) };
         let times = match (call.func.name(), call.args.as_mut_slice()) {
             ("from_unixtime", [_, _]) => {
