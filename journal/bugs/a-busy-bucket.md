@@ -4,8 +4,12 @@
 retries equalled its timeout, so a request that hung was never repeated.
 
 Raising the client's two limits was the first option. But it has one count for all failures, so a mistyped endpoint, or a machine with no credentials, would wait
-minutes for its error. Nor does it repeat a listing that stalls after its headers. So the HTTP layer under it waits out busy and silent stores for three minutes, for reads
+minutes for its error. Nor does it repeat a listing that stalls after its headers. So the HTTP layer under it waits out busy and silent stores for two minutes, for reads
 and writes alike, and failed connections keep their few seconds.
+
+**A large export** still failed under 100 s of throttling, though loads by the command and by the workers outlasted that. While the command waited for the store it read
+nothing, and after 30 s the coordinator dropped it. Writing every export to a temporary file first would need room that exports have not needed. So only
+one that has been held up for 15 s does that, for its remaining bytes.
 
 **Renewed credentials (U14).** A profile was read once in a process's life. Making the client again after a refusal would not help an upload in parts or the Delta kernel,
 which hold on to theirs. So the profile is read for each request. A request can still outlive its token while it is throttled, so one that is refused is signed again if the profile

@@ -5,6 +5,7 @@ import io
 import itertools
 import struct
 import threading
+import time
 import zlib
 
 import numpy as np
@@ -109,6 +110,25 @@ def test_an_export_outlasts_a_fault_of_its_store(cluster, bucket, fault):
     assert np.array_equal(np.sort(large), cluster.duckdb.sql("FROM noise ORDER BY n").fetchnumpy()["n"])
     assert small.to_pylist() == [7]
     assert fault.seen["POST", ("uploadId",), False] > 1
+
+
+def test_a_large_export_outlasts_more_throttling_than_its_coordinator_would_wait_for(cluster, bucket):
+    """A coordinator drops a client that reads nothing for 30 s. The export overfills all the buffers on its way."""
+    cluster.load("large", "SELECT (hash(i) >> 1)::BIGINT AS n FROM range(18000000) r(i)")
+    asked = []
+
+    def throttle(request):
+        if "partNumber" in request.args:
+            asked.append(time.monotonic())
+            if asked[-1] - asked[0] < 45:
+                request.get_data(cache=False)
+                return s3_error(503, "SlowDown")
+        return None
+
+    bucket.fault = throttle
+    cluster.run("export", "large", "s3://lake/held-up.parquet")
+    exported = pq.read_table(io.BytesIO(bucket.get("held-up.parquet")))
+    assert np.array_equal(np.sort(exported["n"]), np.sort(cluster.duckdb.sql("FROM large").fetchnumpy()["n"]))
 
 
 def test_U14_workers_take_up_renewed_credentials_and_expired_ones_are_named(cluster, bucket):

@@ -1,18 +1,22 @@
 //! `ballpark export`: a table or an answer, as a Parquet file here or in an object store. It appears whole or not at all.
 
-use std::io::{Cursor, Read, Write};
+use std::io::{Cursor, Read, Seek, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_server::{Export, Seal};
 use reqwest::Method;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::connection::{Client, send};
 use super::digits::thousands;
 
 const CHUNKS_AHEAD: usize = 16;
+/// A coordinator drops a client that reads nothing for 30 s, and a busy store can hold up the writer for longer than that.
+const MOST_WAIT_FOR_WRITER: Duration = Duration::from_secs(15);
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
@@ -50,30 +54,30 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
     let exporting = async {
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let place = destination.clone();
-        let writing =
-            spawn_blocking(move || write(Download { chunks, unread: Some(Cursor::default()) }, &place));
+        let writing = spawn_blocking(move || {
+            write(Download { chunks, unread: Some(Box::new(std::io::empty())) }, &place)
+        });
+        let mut relay = Relay { sender, overflow: None };
         let (mut bytes, mut seal) = (0, Seal::default());
-        loop {
-            let chunk = match reply.chunk().await {
-                Ok(Some(chunk)) => chunk,
-                Ok(None) if seal.is_whole() => break,
-                broken => {
-                    // The writer removes its unfinished file.
-                    drop(sender);
-                    _ = writing.await;
-                    let error =
-                        broken.map_or_else(|error| coordinator.broken(error), |_| coordinator.silent());
-                    return Err(error.during("the export broke off"));
+        let downloading = async {
+            loop {
+                let chunk = match reply.chunk().await {
+                    Ok(Some(chunk)) => chunk,
+                    Ok(None) if seal.is_whole() => return relay.finish().await,
+                    Ok(None) => return Err(coordinator.silent()),
+                    Err(error) => return Err(coordinator.broken(error)),
+                };
+                bytes += chunk.len();
+                seal.take_in(&chunk);
+                relay.pass_on(chunk.into()).await?;
+                if relay.sender.is_closed() {
+                    return Ok(());
                 }
-            };
-            bytes += chunk.len();
-            seal.take_in(&chunk);
-            if sender.send(Some(chunk.into())).await.is_err() {
-                break;
             }
-        }
-        _ = sender.send(None).await;
-        writing.await.map_err(Error::bug)?.map(|()| bytes)
+        };
+        let downloaded = downloading.await.map_err(|error| error.during("the export broke off"));
+        // After a download that broke off, the writer removes its unfinished file.
+        downloaded.and(writing.await.map_err(Error::bug)?).map(|()| bytes)
     };
     println!(
         "Wrote {} bytes to {destination}.",
@@ -97,19 +101,58 @@ fn write(mut file: Download, destination: &str) -> Result<()> {
     unfinished.persist(destination).map(drop).map_err(|error| unwritable(error.error))
 }
 
+type Piece = Box<dyn Read + Send>;
+
+/// Passes the download to its writer. Once the writer has been held up for too long, the rest goes through a temporary file.
+struct Relay {
+    sender: mpsc::Sender<Option<Piece>>,
+    overflow: Option<std::fs::File>,
+}
+
+impl Relay {
+    async fn pass_on(&mut self, chunk: Vec<u8>) -> Result<()> {
+        let no_room = |error| Error::from(error).during("keeping it in a temporary file (see TMPDIR)");
+        let overflow = match &mut self.overflow {
+            Some(overflow) => overflow,
+            None => match timeout(MOST_WAIT_FOR_WRITER, self.sender.reserve()).await {
+                Ok(Ok(room)) => {
+                    room.send(Some(Box::new(Cursor::new(chunk))));
+                    return Ok(());
+                }
+                // The writer has failed, and reports that itself.
+                Ok(Err(_)) => return Ok(()),
+                Err(_) => self.overflow.insert(tempfile::tempfile().map_err(no_room)?),
+            },
+        };
+        overflow.write_all(&chunk).map_err(no_room)
+    }
+
+    async fn finish(self) -> Result<()> {
+        if let Some(mut overflow) = self.overflow {
+            overflow.rewind()?;
+            _ = self.sender.send(Some(Box::new(overflow))).await;
+        }
+        _ = self.sender.send(None).await;
+        Ok(())
+    }
+}
+
 /// The file ends at `None`. If the chunks merely stop, that is an error.
 struct Download {
-    chunks: mpsc::Receiver<Option<Vec<u8>>>,
+    chunks: mpsc::Receiver<Option<Piece>>,
     /// `None` after the end.
-    unread: Option<Cursor<Vec<u8>>>,
+    unread: Option<Piece>,
 }
 
 impl Read for Download {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        while self.unread.as_ref().is_some_and(|it| it.position() == it.get_ref().len() as u64) {
-            self.unread =
-                self.chunks.blocking_recv().ok_or(std::io::ErrorKind::UnexpectedEof)?.map(Cursor::new);
+        while let Some(unread) = &mut self.unread {
+            let read = unread.read(buffer)?;
+            if read > 0 || buffer.is_empty() {
+                return Ok(read);
+            }
+            self.unread = self.chunks.blocking_recv().ok_or(std::io::ErrorKind::UnexpectedEof)?;
         }
-        self.unread.as_mut().map_or(Ok(0), |unread| unread.read(buffer))
+        Ok(0)
     }
 }

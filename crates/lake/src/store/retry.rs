@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use reqwest::StatusCode;
 
-/// For how long a request is tried again while its server is busy or silent. It allows for several timeouts of 30 s, and
-/// ends well within the 15 minutes for which a signature holds.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+/// For how long a request is tried again while its server is busy or silent. It allows for several timeouts of 30 s. A
+/// coordinator waits no longer than this for the next rows of a load.
+pub const PATIENCE: Duration = Duration::from_secs(120);
 /// A connection that fails is tried for only a few seconds, since a wrong address is the likeliest cause.
 pub const CONNECTION_RETRIES: usize = 8;
 
