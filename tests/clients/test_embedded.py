@@ -82,7 +82,7 @@ def test_clients_that_come_together_share_one_cluster_and_one_load():
 
 def test_refusals_say_what_to_do(monkeypatch):
     assert f"no file matches {os.getcwd()}/none/*.csv" in query("SELECT * FROM 'none/*.csv'").stderr
-    assert "no options" in query("SELECT * FROM read_parquet('events/*', hive_partitioning = true)").stderr
+    assert "unexpected argument '--hive-partitioning" in query("SELECT * FROM read_parquet('events/*', hive_partitioning = true)").stderr
     monkeypatch.setenv("BALLPARK_TOKEN", "any")
     assert "set BALLPARK_URL" in query(TOTAL).stderr
     monkeypatch.setenv("BALLPARK_URL", "http://127.0.0.1:1")

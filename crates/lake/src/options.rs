@@ -63,17 +63,92 @@ pub struct Options {
     /// Take a quote in CSV for a character like any other
     #[arg(long)]
     pub no_quotes: bool,
+    #[command(flatten)]
+    #[serde(default)]
+    pub text: TextOptions,
     /// A name in a flag, and a column that it does not mean though it [`covers`] that.
     #[arg(skip)]
     #[serde(default)]
     pub(crate) spared: Vec<(String, String)>,
 }
 
+/// What settles a CSV or JSON file that could be read in more than one way.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[group(skip)]
+pub struct TextOptions {
+    /// How dates such as 03/04/2026 are written [default: the only way that fits the files]
+    #[arg(long)]
+    pub dates: Option<DateStyle>,
+    /// The decimal separator of numbers such as 1,200 [default: the only one that fits the files]
+    #[arg(long)]
+    pub decimal: Option<DecimalMark>,
+    /// Whether 12% is the fraction 0.12 or the number 12
+    #[arg(long)]
+    pub percent: Option<Percent>,
+    /// Leave out so many lines at the start of CSV [default: those that are clearly a title or comments]
+    #[arg(long, value_name = "LINES")]
+    pub skip_lines: Option<u16>,
+    /// Leave out so many rows under the header of CSV, such as a row of units
+    #[arg(long, value_name = "ROWS")]
+    pub skip_after_header: Option<u8>,
+    /// Leave out so many rows at the end of CSV, not counting empty ones
+    #[arg(long, value_name = "ROWS")]
+    pub skip_footer: Option<u8>,
+    /// Leave out the lines of CSV that start with this character
+    #[arg(long, value_name = "CHARACTER", value_parser = one_byte)]
+    pub comment: Option<u8>,
+    /// What to do with rows of CSV that look like totals [default: refuse the file]
+    #[arg(long)]
+    pub totals: Option<Treatment>,
+    /// What to do with rows of CSV that have only delimiters [default: skip them, if some column has a value in every other row]
+    #[arg(long)]
+    pub empty_rows: Option<Treatment>,
+    /// Whether texts lose the spaces around them [default: only if a space follows every delimiter]
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub trim_spaces: Option<bool>,
+    /// Whether a backslash escapes a quote in a quoted field of CSV [default: only if the first rows need that]
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub backslash_escapes: Option<bool>,
+    /// The encoding of CSV and JSON, such as windows-1252 or shift_jis [default: UTF-8]
+    #[arg(long, value_name = "NAME", value_parser = encoding)]
+    pub encoding: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
+pub enum DateStyle {
+    Dmy,
+    Mdy,
+    Ymd,
+    Serial,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
+pub enum DecimalMark {
+    Point,
+    Comma,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Percent {
+    Fraction,
+    Number,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Treatment {
+    Skip,
+    Keep,
+}
+
 impl Options {
     /// With JSON as VARCHAR. A long load is known by this, so that one which an earlier release began is not loaded twice.
-    pub fn in_stored_types(&self) -> Self {
+    pub fn in_stored_types(&self) -> serde_json::Value {
         let mut stored = self.clone();
         stored.types.iter_mut().filter(|it| it.1 == JSON).for_each(|it| it.1 = DataType::Utf8View);
+        let mut stored = serde_json::json!(stored);
+        if let Some(fields) = stored.as_object_mut().filter(|_| self.text == TextOptions::default()) {
+            fields.shift_remove("text");
+        }
         stored
     }
 
@@ -180,6 +255,13 @@ fn typed(text: &str) -> Result<(String, DataType)> {
     let (name, sql_type) = pair(text)?;
     let is_json = sql_type.eq_ignore_ascii_case("json");
     Ok((name, if is_json { JSON } else { ballpark_plan::stored_type_named(&sql_type)? }))
+}
+
+fn encoding(label: &str) -> Result<String> {
+    let known = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
+    let unknown =
+        || Error::user("bad_request", "it must be an encoding's name, such as windows-1252 or utf-16le");
+    known.map(|it| it.name().into()).ok_or_else(unknown)
 }
 
 fn one_byte(text: &str) -> Result<u8> {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::list::Declared;
 use crate::options::is_inside;
+use crate::read::notation::Notation;
 use crate::read::values;
 use crate::{File, Options, UNFORESEEN};
 
@@ -34,6 +35,8 @@ pub(crate) struct Column {
     pub origin: Origin,
     /// Texts that mean NULL.
     pub nulls: Vec<String>,
+    #[serde(default)]
+    pub notation: Notation,
 }
 
 /// Where a column's type comes from, which decides how much a value may lose on its way there.
@@ -72,6 +75,17 @@ impl Reading {
             )
         };
         find(self.columns.iter().map(|column| &column.name), &target).ok_or_else(unknown).map(Some)
+    }
+
+    /// Whether the table or a flag names this column of a file.
+    pub(crate) fn names(&self, name: &str) -> bool {
+        let Options { columns, skip, rename, types, .. } = &self.options;
+        let in_flags = columns
+            .iter()
+            .chain(skip)
+            .chain(rename.iter().map(|it| &it.0))
+            .chain(types.iter().map(|it| &it.0));
+        find(self.columns.iter().map(|column| &column.name).chain(in_flags), name).is_some()
     }
 
     /// As [`Self::column_for`], for all the columns of a file. No two may fill the same one.

@@ -1,6 +1,6 @@
 //! `FROM 'events/*.parquet'`: files that a query names are loaded into the embedded cluster, and kept for next time.
 //!
-//! A table is named after its pattern, and after the version of the files that a load of it would read:
+//! A table is named after its pattern and options, and after the version of the files that a load of it would read:
 //! `events_5c1e09aa31f0_93d2b7e44a1c`. So a query never reads a table whose files have changed. It loads another,
 //! and drops those of the same pattern. Only this client reads the files, since no SQL may reach a server's.
 
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
 use ballpark_lake::Listing;
+use clap::{CommandFactory, Parser};
 use futures::TryStreamExt;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, Statement, TableFactor, Visit};
 use sqlparser::tokenizer::Token;
@@ -24,6 +25,10 @@ use super::update::Query;
 
 /// DuckDB's functions that mean the same as a bare pattern.
 const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_json", "read_json_auto"];
+
+const OPTIONS_ADVICE: &str = "A query takes the flags of `ballpark load` as options, as in read_csv('a.csv', dates = 'dmy', skip_lines = 2)";
+/// Raise this when the same file comes to give other rows or types, so that the tables that were kept are loaded again.
+const READER_VERSION: u64 = 1;
 
 /// Returns the SQL with a table in the place of each pattern. The rest stays as it was written.
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
@@ -47,7 +52,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
         ));
     }
     let (patterns, mut names) = (found.found.into_iter().collect::<Result<Vec<_>>>()?, found.names);
-    let files = patterns.iter().map(|it| Files::of(&it.text)).collect::<Result<Vec<_>>>()?;
+    let files = patterns.iter().map(|it| Files::of(&it.text, &it.flags)).collect::<Result<Vec<_>>>()?;
     names.extend(files.iter().zip(&patterns).filter(|(_, it)| !it.has_alias).map(|(it, _)| it.stem.clone()));
     let mut loaded = Vec::new();
     for files in &files {
@@ -102,6 +107,8 @@ fn spliced(sql: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
 
 struct Pattern {
     text: String,
+    /// The named arguments of the call, as flags of `ballpark load`.
+    flags: Vec<String>,
     /// In the SQL, with the call around it if there is one.
     place: Range<usize>,
     has_alias: bool,
@@ -147,30 +154,84 @@ impl Patterns<'_> {
     ) -> Option<Result<Pattern>> {
         let [part] = &name.0[..] else { return None };
         let name = part.as_ident()?;
-        let at = |number: &str, before: usize, after: usize| {
+        let at = |number: &str| {
             let at: usize = number.parse().ok()?;
-            let (Token::SingleQuotedString(text), _) = self.tokens.get(at)? else { return None };
-            let place = self.tokens[at.checked_sub(before)?].1.start..self.tokens.get(at + after)?.1.end;
-            Some(Pattern { text: text.clone(), place, has_alias, is_call: arguments.is_some() })
+            let (Token::SingleQuotedString(text), place) = self.tokens.get(at)? else { return None };
+            let mut place = place.clone();
+            if arguments.is_some() {
+                let (_, closing) = self.tokens[at..].iter().find(|(token, _)| *token == Token::RParen)?;
+                place = self.tokens[at.checked_sub(2)?].1.start..closing.end;
+            }
+            Some(Pattern {
+                text: text.clone(),
+                flags: Vec::new(),
+                place,
+                has_alias,
+                is_call: arguments.is_some(),
+            })
         };
         match arguments.map(|arguments| &arguments.args[..]) {
             None if name.quote_style != Some('\'') => None,
-            None => at(&name.value, 0, 0).filter(|pattern| pattern.text.contains(['.', '/'])).map(Ok),
+            None => at(&name.value).filter(|pattern| pattern.text.contains(['.', '/'])).map(Ok),
             Some(_) if !READERS.contains(&name.value.to_lowercase().as_str()) => None,
-            Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path)))])
+            Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path))), options @ ..])
                 if let ast::Value::SingleQuotedString(number) = &path.value =>
             {
-                at(number, 2, 1).map(Ok)
+                let flags: Result<_> = options.iter().map(|option| self.flag(option)).collect();
+                at(number).map(|pattern| Ok(Pattern { flags: flags?, ..pattern }))
             }
-            Some(_) => {
-                let advice = "folders such as year=2026 give columns anyway, and `ballpark load --help` has the other choices";
-                Some(Err(Error::user(
-                    "unsupported",
-                    format!("{name} takes one pattern and no options; {advice}"),
-                )))
-            }
+            Some(_) => Some(Err(bad_call(format!("{name} takes one pattern first")))),
         }
     }
+
+    /// `skip_lines = 2` is `--skip-lines=2`.
+    fn flag(&self, option: &FunctionArg) -> Result<String> {
+        let malformed = || bad_call("an option must be a name and a constant");
+        let (name, value) = match option {
+            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. }
+            | FunctionArg::ExprNamed {
+                name: Expr::Identifier(name),
+                arg: FunctionArgExpr::Expr(value),
+                ..
+            } => (name, value),
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::BinaryOp {
+                left,
+                op: ast::BinaryOperator::Eq | ast::BinaryOperator::Assignment,
+                right,
+            })) if let Expr::Identifier(name) = &**left => (name, &**right),
+            _ => return Err(malformed()),
+        };
+        let Expr::Value(value) = value else { return Err(malformed()) };
+        let name = name.value.to_lowercase().replace('_', "-");
+        let is_switch = |it: &clap::Arg| it.get_long() == Some(&name) && !it.get_action().takes_values();
+        match &value.value {
+            ast::Value::Boolean(true) if Flags::command().get_arguments().any(is_switch) => {
+                Ok(format!("--{name}"))
+            }
+            ast::Value::Boolean(_) | ast::Value::Number(..) => Ok(format!("--{name}={value}")),
+            ast::Value::SingleQuotedString(number)
+                if let Some((Token::SingleQuotedString(text), _)) =
+                    number.parse().ok().and_then(|at: usize| self.tokens.get(at)) =>
+            {
+                Ok(format!("--{name}={text}"))
+            }
+            _ => Err(malformed()),
+        }
+    }
+}
+
+#[derive(Parser)]
+#[command(no_binary_name = true, disable_help_flag = true)]
+struct Flags {
+    #[command(flatten)]
+    reading: ballpark_lake::Options,
+}
+
+fn bad_call(why: impl std::fmt::Display) -> Error {
+    Error::user(
+        "unsupported",
+        format!("{why}. {OPTIONS_ADVICE}. Folders such as year=2026 give columns anyway"),
+    )
 }
 
 struct Files {
@@ -178,17 +239,27 @@ struct Files {
     pattern: String,
     /// What the query may call them: `events` for `events/*.parquet`.
     stem: String,
+    flags: Vec<String>,
+    reading: ballpark_lake::Options,
 }
 
 impl Files {
-    fn of(pattern: &str) -> Result<Self> {
+    fn of(pattern: &str, flags: &[String]) -> Result<Self> {
+        let Flags { reading } = Flags::try_parse_from(flags).map_err(|error| {
+            bad_call(error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "))
+        })?;
         let absolute = std::path::absolute(pattern)?;
         let matches =
             glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
         if !absolute.exists() && matches?.next().is_none() {
             return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }
-        Ok(Self { stem: stem(&absolute), pattern: absolute.display().to_string() })
+        Ok(Self {
+            stem: stem(&absolute),
+            pattern: absolute.display().to_string(),
+            flags: flags.into(),
+            reading,
+        })
     }
 
     /// Whether its stem is all of its name, but for the extensions. A pattern has no such name.
@@ -199,12 +270,13 @@ impl Files {
 
     /// What the tables of every version of these files begin with.
     fn family(&self) -> String {
-        format!("{}_{:012x}_", self.stem, xxh3_64(self.pattern.as_bytes()) >> 16)
+        let call = [std::slice::from_ref(&self.pattern), &self.flags].concat().join("\0");
+        format!("{}_{:012x}_", self.stem, xxh3_64(call.as_bytes()) >> 16)
     }
 
     async fn list(&self) -> Result<Arc<Listing>> {
-        let sources = [self.pattern.clone()];
-        spawn_blocking(move || ballpark_lake::list(&sources, &Default::default()))
+        let (sources, reading) = ([self.pattern.clone()], self.reading.clone());
+        spawn_blocking(move || ballpark_lake::list(&sources, &reading))
             .await
             .map_err(Error::bug)?
             .map(Arc::new)
@@ -224,17 +296,26 @@ impl Files {
             ));
         }
         let listing = self.list().await?;
-        let table = format!("{}{:012x}", self.family(), listing.version() >> 16);
+        let table = format!("{}{:012x}", self.family(), (listing.version() >> 16) ^ READER_VERSION);
         if client.schema(&table).await?.is_some() {
             listing.notes.iter().for_each(|note| eprintln!("{}", super::printable_lines(note)));
             return Ok(table);
         }
         eprintln!("Loading {pattern}, which is kept until it changes.");
         // Under one id, two clients that load the same files at once load them once.
-        load::load(client, load::Options::plain(&table, pattern, &table), listing, |line| {
-            eprintln!("{}", super::printable_lines(line))
-        })
-        .await?;
+        load::load(
+            client,
+            load::Options::plain(&table, pattern, &table).reading(self.reading.clone()),
+            listing,
+            |line| eprintln!("{}", super::printable_lines(line)),
+        )
+        .await
+        .map_err(|mut error| {
+            if error.kind == ballpark_error::Kind::User {
+                error.message += &format!(". {OPTIONS_ADVICE}");
+            }
+            error
+        })?;
         for stale in client.status().await?.tables {
             if stale.name.starts_with(&self.family()) && stale.name != table {
                 let dropping = client.query(Query::new(format!("DROP TABLE IF EXISTS {}", stale.name)));

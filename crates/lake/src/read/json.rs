@@ -5,15 +5,17 @@
 
 use std::borrow::Cow;
 use std::io::BufRead;
+use std::sync::LazyLock;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
 use indexmap::{IndexMap, IndexSet};
+use regex::bytes::{Captures, Regex};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::sniff::{Text, unread};
+use super::sniff::{NOT_UTF8, Text, skip_line, unread};
 use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
 use crate::reading::{Assembly, Column};
 use crate::{Reading, bad_file};
@@ -58,17 +60,19 @@ impl ObjectCutter {
     /// Adds the next object, unless the file has ended. Only its braces and quotes are looked at here.
     fn cut(&mut self, text: &mut Vec<u8>) -> Result<bool> {
         loop {
-            match (unread(&mut self.file)?.first(), self.in_array) {
+            match (unread(&mut self.file)?.first().copied(), self.in_array) {
                 (Some(b'{'), _) => break,
                 (None, false) => return Ok(false),
                 (None, true) => return Err(bad_file("the array is never closed; was the file cut short?")),
                 (Some(b'['), false) | (Some(b']'), true) => self.in_array = !self.in_array,
                 (Some(b' ' | b'\t' | b'\r' | b'\n'), _) | (Some(b','), true) => {}
+                (Some(b'#' | b'/'), _) if self.skip_comment()? => continue,
                 _ => return Err(bad_file("it is not a JSON object; each row must be one, as {\"id\": 1}")),
             }
             self.file.consume(1);
         }
         let (start, mut depth, mut in_string, mut is_escaped) = (text.len(), 0, false, false);
+        let mut has_non_finite = false;
         while ((text.len() - start) as u64) < MAX_ROW_BYTES {
             let unread = unread(&mut self.file)?;
             if unread.is_empty() {
@@ -81,6 +85,7 @@ impl ObjectCutter {
                     b'"' => in_string = !in_string,
                     b'{' if !in_string => depth += 1,
                     b'}' if !in_string => depth -= 1,
+                    b'N' | b'I' if !in_string => has_non_finite = true,
                     _ => {}
                 }
                 depth == 0
@@ -89,11 +94,34 @@ impl ObjectCutter {
             text.extend_from_slice(&unread[..taken]);
             self.file.consume(taken);
             if end.is_some() {
+                if has_non_finite {
+                    let object = text.split_off(start);
+                    text.extend_from_slice(&quote_non_finite(&object));
+                }
                 return Ok(true);
             }
         }
         Err(bad_file("it is longer than 16 MiB; is a quote or a brace left open?"))
     }
+
+    /// Passes over a line that starts with `#` or `//`. Returns whether this is one.
+    fn skip_comment(&mut self) -> Result<bool> {
+        let is_hash = unread(&mut self.file)?.starts_with(b"#");
+        self.file.consume(1);
+        let is_comment = is_hash || unread(&mut self.file)?.starts_with(b"/");
+        skip_line(&mut self.file).map(|()| is_comment)
+    }
+}
+
+/// Python writes a bare `NaN` or `Infinity`, which JSON lacks. As strings they are sound, and are read as numbers all the same.
+fn quote_non_finite(object: &[u8]) -> Cow<'_, [u8]> {
+    static STRING_OR_WORD: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?s-u)"(?:[^"\\]|\\.)*"|NaN|-?Infinity"#).expect("the pattern is fixed")
+    });
+    STRING_OR_WORD.replace_all(object, |found: &Captures| match &found[0] {
+        string @ [b'"', ..] => string.to_vec(),
+        word => [b"\"", word, b"\""].concat(),
+    })
 }
 
 #[derive(Clone)]
@@ -126,7 +154,7 @@ impl Objects {
         };
         for (row, (&start, &end)) in [0].iter().chain(&self.ends).zip(&self.ends).enumerate() {
             flattening.row = row;
-            let object = str::from_utf8(&self.text[start..end]).map_err(|_| bad_file("it is not UTF-8 text"));
+            let object = str::from_utf8(&self.text[start..end]).map_err(|_| bad_file(NOT_UTF8));
             let added = object.and_then(|object| flattening.add(object, 0));
             added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
         }
@@ -145,8 +173,10 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
         cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
             let column = &reading.columns[at];
             let is_json = reading.options.is_named_json(&column.name);
-            let parsed =
-                values::parse(cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json))), column);
+            let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
+            // Whichever notation the strings have, a number of JSON has a decimal point.
+            let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
+            let parsed = values::parse_some_plain(values, column, is_plain);
             Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?))
         });
     assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())

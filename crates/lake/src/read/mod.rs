@@ -5,6 +5,7 @@ pub(crate) mod csv;
 mod footer;
 pub(crate) mod json;
 pub(crate) mod nested;
+pub(crate) mod notation;
 mod pages;
 pub(crate) mod parquet;
 pub(crate) mod sniff;

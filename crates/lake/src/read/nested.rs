@@ -177,7 +177,9 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
         if *to == DataType::Utf8View {
             return Ok(texts);
         }
-        let parsed = values::parse(texts.as_string_view().iter(), column);
+        // These texts are plain, whichever notation the text files of the same load have.
+        let plain = Column { notation: Default::default(), ..column.clone() };
+        let parsed = values::parse(texts.as_string_view().iter(), &plain);
         return parsed.map_err(|misfit| misfit.error(column));
     }
     let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;

@@ -5,6 +5,8 @@ use std::io::{BufRead, BufReader, Cursor, Read};
 use std::sync::Arc;
 
 use ballpark_error::Result;
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::csv::RecordReader;
 use super::json::ObjectCutter;
@@ -12,8 +14,9 @@ use super::parquet::ParquetFile;
 use crate::object::Object;
 use crate::{File, Format, Reading, bad_file};
 
-const START_BYTES: u64 = 1 << 16;
+pub const START_BYTES: u64 = 1 << 16;
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const NOT_UTF8: &str = "it is not UTF-8 text; if it is CSV or JSON in another encoding, name that, as in --encoding windows-1252";
 const OTHER_KINDS: [(&[u8], &str); 10] = [
     (b"Obj\x01", "Avro"),
     (b"ARROW1", "Arrow IPC"),
@@ -37,24 +40,28 @@ pub enum Opened {
 
 pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
     let raw = start_of(object.reader(0))?;
-    let mut stream: Box<dyn Read + Send> = match raw[..] {
-        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))),
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::new(object.reader(0))?),
-        _ => Box::new(object.reader(0)),
+    let (stream, is_packed): (Box<dyn Read + Send>, _) = match raw[..] {
+        [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))), true),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => (Box::new(zstd::Decoder::new(object.reader(0))?), true),
+        _ => (Box::new(object.reader(0)), false),
     };
-    let start = start_of(&mut stream)?;
-    let text = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&start);
+    // UTF-8 passes through unchecked here, so that a reader can name the row that is not.
+    let encoding = reading.options.text.encoding.as_ref().and_then(|it| Encoding::for_label(it.as_bytes()));
+    let mut stream = DecodeReaderBytesBuilder::new()
+        .encoding(encoding.filter(|&it| it != encoding_rs::UTF_8))
+        .bom_override(true)
+        .utf8_passthru(encoding.is_none_or(|it| it == encoding_rs::UTF_8))
+        .strip_bom(true)
+        .build(stream);
+    let text = &start_of(&mut stream)?;
 
     let name = file.name().to_lowercase();
     let name = [".gz", ".zst", ".zstd"].iter().find_map(|end| name.strip_suffix(end)).unwrap_or(&name);
     let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
     let format = reading.options.format.map_or_else(|| format_of(text, extension), Ok)?;
-    let rest =
-        || -> Text { BufReader::with_capacity(1 << 16, Box::new(Cursor::new(text.to_vec()).chain(stream))) };
+    let rest = || rejoined(text, stream);
     match format {
-        Format::Parquet if start != raw => {
-            Err(bad_file("it is Parquet inside gzip or zstd; unpack it first"))
-        }
+        Format::Parquet if is_packed => Err(bad_file("it is Parquet inside gzip or zstd; unpack it first")),
         Format::Parquet => Ok(Opened::Parquet(ParquetFile::open(object, file, reading)?)),
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
         Format::Csv => {
@@ -72,7 +79,16 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
     }
 }
 
-fn start_of(stream: impl Read) -> Result<Vec<u8>> {
+pub fn buffered(stream: impl Read + Send + 'static) -> Text {
+    BufReader::with_capacity(1 << 16, Box::new(stream))
+}
+
+/// Puts back what [`start_of`] took.
+pub fn rejoined(start: &[u8], rest: impl Read + Send + 'static) -> Text {
+    buffered(Cursor::new(start.to_vec()).chain(rest))
+}
+
+pub fn start_of(stream: impl Read) -> Result<Vec<u8>> {
     let mut start = Vec::new();
     stream.take(START_BYTES).read_to_end(&mut start).map_err(cut_short)?;
     Ok(start)
@@ -97,6 +113,17 @@ fn format_of(start: &[u8], extension: &str) -> Result<Format> {
 /// What is buffered, after reading more if there is none.
 pub fn unread(text: &mut Text) -> Result<&[u8]> {
     text.fill_buf().map_err(cut_short)
+}
+
+/// Passes over the rest of a line, whichever way it ends.
+pub fn skip_line(text: &mut Text) -> Result<()> {
+    while let Some(&byte) = unread(text)?.first() {
+        text.consume(1);
+        if byte == b'\n' || byte == b'\r' && !unread(text)?.starts_with(b"\n") {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn cut_short(error: std::io::Error) -> ballpark_error::Error {

@@ -9,14 +9,23 @@ use arrow::datatypes::*;
 use ballpark_error::Error;
 use ballpark_sql::type_name;
 
+use super::notation::{Amount, PERCENT, WrittenDate};
 use crate::UNFORESEEN;
+use crate::options::DecimalMark;
 use crate::reading::{Column, Origin};
-use crate::survey::Kind;
+use crate::survey::{Kind, is_number_or_date};
 
 /// A double tells apart all numbers of so many digits.
 const DOUBLE_DIGITS: usize = 15;
 /// No amount has more places than this. A number that does was printed from a double.
 const AMOUNT_PLACES: usize = 6;
+
+pub const DATES_ADVICE: &str = "give --dates dmy if the day is first, or --dates mdy if the month is";
+pub const DECIMAL_ADVICE: &str = "give the decimal separator with --decimal point or --decimal comma";
+pub const PERCENT_ADVICE: &str =
+    "give --percent fraction to read 12% as 0.12, or --percent number to read it as 12";
+pub const UNITS_ADVICE: &str =
+    ". If that row of CSV has units, give --skip-after-header 1, and if it is the header, --skip-lines 1";
 
 /// The first value that does not fit its column.
 pub struct Misfit {
@@ -27,7 +36,10 @@ pub struct Misfit {
 impl Misfit {
     pub fn in_rows_from(self, first_row: u64, column: &Column) -> Error {
         let row = first_row + self.index as u64;
-        self.error(column).during(format_args!("row {row}"))
+        let may_be_units = row == 1 && !is_number_or_date(&self.value);
+        let mut error = self.error(column).during(format_args!("row {row}"));
+        error.message += if may_be_units { UNITS_ADVICE } else { "" };
+        error
     }
 
     pub fn error(self, column @ Column { name, data_type, origin, .. }: &Column) -> Error {
@@ -45,6 +57,7 @@ impl Misfit {
             {
                 format!("give --type '{name}={sql_type}' to store it as nearly as that can")
             }
+            _ if let Some(advice) = notation_advice(&value, column) => advice,
             Origin::Guessed => format!(
                 "that type was guessed from other rows, so give --type {name}=TYPE, or --null {value:?} if it means NULL"
             ),
@@ -54,81 +67,142 @@ impl Misfit {
     }
 }
 
+/// What to do about an amount or a date that the column's notation does not read.
+fn notation_advice(value: &str, Column { name, data_type, notation, .. }: &Column) -> Option<String> {
+    let amount =
+        Amount::parse(value, DecimalMark::Point).or_else(|| Amount::parse(value, DecimalMark::Comma));
+    if data_type.is_temporal() && notation.date(value).is_none() {
+        return match WrittenDate::parse(value) {
+            Some(_) => Some(format!("a column's dates must all be in one order, so {DATES_ADVICE}")),
+            None => {
+                amount.map(|_| "if it is a spreadsheet's serial number of a day, give --dates serial".into())
+            }
+        };
+    }
+    let unit = amount.filter(|_| data_type.is_numeric() && notation.number(value).is_none())?.unit;
+    Some(match unit {
+        PERCENT if notation.percent.is_none() => PERCENT_ADVICE.into(),
+        _ if unit.is_empty() || unit == notation.unit => {
+            format!("a column's numbers must all have the same separators, so {DECIMAL_ADVICE}")
+        }
+        _ => format!("the first rows did not have this currency, so mend it, or give --type {name}=VARCHAR"),
+    })
+}
+
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column) -> Result<ArrayRef, Misfit> {
+    parse_some_plain(values, column, |_| false)
+}
+
+/// `is_plain` says which values, by their index, are in the plain spelling whatever the column's notation is.
+pub fn parse_some_plain<'a>(
+    values: impl Iterator<Item = Option<&'a str>>,
+    column: &Column,
+    is_plain: impl Fn(usize) -> bool,
+) -> Result<ArrayRef, Misfit> {
+    let reader = PrimitiveReader { column, is_plain: &is_plain };
     let is_null = |value: &str| column.nulls.iter().any(|null| null == value.trim_ascii());
     let values = values.map(|value| value.filter(|value| !is_null(value)));
     let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
     let is_amount = |value: &str| may_round || !is_code(value);
     match *data_type {
-        DataType::Int8 => {
-            numbers::<Int8Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
-        }
-        DataType::Int16 => {
-            numbers::<Int16Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
-        }
-        DataType::Int32 => {
-            numbers::<Int32Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
-        }
-        DataType::Int64 => {
-            numbers::<Int64Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
-        }
-        DataType::Float32 => numbers::<Float32Type>(values, data_type, |value| {
+        DataType::Int8 => reader.read::<Int8Type>(values, |it| integer(it).filter(|_| is_amount(it))),
+        DataType::Int16 => reader.read::<Int16Type>(values, |it| integer(it).filter(|_| is_amount(it))),
+        DataType::Int32 => reader.read::<Int32Type>(values, |it| integer(it).filter(|_| is_amount(it))),
+        DataType::Int64 => reader.read::<Int64Type>(values, |it| integer(it).filter(|_| is_amount(it))),
+        DataType::Float32 => reader.read::<Float32Type>(values, |value| {
             let number = Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value));
             number.filter(|&number| may_round || !(is_code(value) || outgrows_float(value, number)))
         }),
-        DataType::Float64 => numbers::<Float64Type>(values, data_type, |value| {
+        DataType::Float64 => reader.read::<Float64Type>(values, |value| {
             double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
         }),
-        DataType::Date32 => numbers::<Date32Type>(values, data_type, date),
-        DataType::Timestamp(..) => numbers::<TimestampMicrosecondType>(values, data_type, |value| {
+        DataType::Date32 => reader.read::<Date32Type>(values, date),
+        DataType::Timestamp(..) => reader.read::<TimestampMicrosecondType>(values, |value| {
             let (micros, rest) = nanoseconds(value)?;
             (rest == 0 && !is_finer_than_nanoseconds(value) || may_round).then_some(micros)
         }),
-        DataType::Decimal128(digits, scale) => numbers::<Decimal128Type>(values, data_type, |value| {
+        DataType::Decimal128(digits, scale) => reader.read::<Decimal128Type>(values, |value| {
             // Only the longest is ever guessed. In one that somebody chose for amounts, a plus is a sign.
             let unsigned = if digits < 38 { value.trim_start_matches('+') } else { value };
             decimal(value, digits, scale, may_round).filter(|_| is_amount(unsigned))
         }),
-        DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
-        _ if column.origin == Origin::Unseen => {
-            let texts = StringViewArray::from_iter(values);
-            let is_text =
-                |value: &str| matches!(Kind::of(value, false), Kind::Text | Kind::Code).then_some(());
-            parsed(texts.iter(), is_text).try_for_each(|it| it.map(drop))?;
+        DataType::Boolean => {
+            Ok(Arc::new(parsed(values, |_, value| boolean(value)).collect::<Result<BooleanArray, _>>()?))
+        }
+        _ => {
+            let texts = match column.notation.trims {
+                true => StringViewArray::from_iter(values.map(|value| value.map(str::trim))),
+                false => StringViewArray::from_iter(values),
+            };
+            if column.origin == Origin::Unseen {
+                let is_text = |_, value: &str| match Kind::of(value) {
+                    Kind::Code => Some(()),
+                    kind => (kind == Kind::Text && !is_number_or_date(value)).then_some(()),
+                };
+                parsed(texts.iter(), is_text).try_for_each(|it| it.map(drop))?;
+            }
             Ok(Arc::new(texts))
         }
-        _ => Ok(Arc::new(StringViewArray::from_iter(values))),
     }
 }
 
 fn parsed<'a, T>(
     values: impl Iterator<Item = Option<&'a str>>,
-    parse: impl Fn(&str) -> Option<T>,
+    parse: impl Fn(usize, &str) -> Option<T>,
 ) -> impl Iterator<Item = Result<Option<T>, Misfit>> {
     values.enumerate().map(move |(index, value)| match value.map_or("", str::trim_ascii) {
         "" => Ok(None),
-        value => parse(value).map(Some).ok_or_else(|| Misfit { index, value: format!("{value:.60}") }),
+        value => parse(index, value).map(Some).ok_or_else(|| Misfit { index, value: format!("{value:.60}") }),
     })
 }
 
-fn numbers<'a, T: ArrowPrimitiveType>(
-    values: impl Iterator<Item = Option<&'a str>>,
-    data_type: &DataType,
-    parse: impl Fn(&str) -> Option<T::Native>,
-) -> Result<ArrayRef, Misfit> {
-    let mut numbers = PrimitiveBuilder::<T>::with_capacity(values.size_hint().0);
-    for number in parsed(values, parse) {
-        numbers.append_option(number?);
+/// Reads a column of numbers, dates or times.
+struct PrimitiveReader<'a> {
+    column: &'a Column,
+    is_plain: &'a dyn Fn(usize) -> bool,
+}
+
+impl PrimitiveReader<'_> {
+    /// `parse` knows only the plain spelling. It is tried first, unless it could take a thousands separator for a decimal point.
+    fn read<'a, T: ArrowPrimitiveType>(
+        &self,
+        values: impl Iterator<Item = Option<&'a str>>,
+        parse: impl Fn(&str) -> Option<T::Native>,
+    ) -> Result<ArrayRef, Misfit> {
+        let Column { data_type, notation, .. } = self.column;
+        let trusts_points = data_type.is_temporal() || notation.has_plain_points();
+        let parse = |index, value: &str| {
+            let may_be_plain = trusts_points || !value.contains('.') || (self.is_plain)(index);
+            may_be_plain.then(|| parse(value)).flatten().or_else(|| parse(&self.respelled(value)?))
+        };
+        let mut numbers = PrimitiveBuilder::<T>::with_capacity(values.size_hint().0);
+        for number in parsed(values, parse) {
+            numbers.append_option(number?);
+        }
+        Ok(Arc::new(numbers.finish().with_data_type(data_type.clone())))
     }
-    Ok(Arc::new(numbers.finish().with_data_type(data_type.clone())))
+
+    #[cold]
+    fn respelled(&self, value: &str) -> Option<String> {
+        let Column { data_type, notation, .. } = self.column;
+        if data_type.is_temporal() { notation.date(value) } else { notation.number(value) }
+    }
+}
+
+/// pandas writes `12.0` in a column of whole numbers that has a NULL. Three zeros may be thousands, and are not dropped.
+fn integer<T: std::str::FromStr>(value: &str) -> Option<T> {
+    value
+        .parse()
+        .ok()
+        .or_else(|| value.strip_suffix(".0").or_else(|| value.strip_suffix(".00"))?.parse().ok())
 }
 
 /// Of a number: whether it is more likely a postcode, a telephone number or a code like `038.9`, which would lose its start.
 pub fn is_code(number: &str) -> bool {
     match number.as_bytes() {
-        [b'0', b'0'..=b'9', ..] => true,
+        [b'0', b'0'..=b'9', ..] | [b'+' | b'-', b'0', b'0'..=b'9', ..] => true,
         [b'+', digits @ ..] => !digits.is_empty() && digits.iter().all(u8::is_ascii_digit),
         _ => false,
     }

@@ -1,147 +1,288 @@
-//! Choosing a type for a column of text: the first that keeps every value that was seen.
+//! What the values of one column show of its type and of its notation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use arrow::datatypes::DataType;
-use ballpark_error::{Error, Result};
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::read::values::{TIMESTAMP, date, double, is_code, nanoseconds, outgrows_double};
+use super::kind::{Kind, Sighting, Tally, Value, merge_each};
+use crate::Options;
+use crate::options::DecimalMark;
+use crate::read::notation::{Amount, LIKELY_SERIALS, WrittenDate, may_group_thousands};
 
 /// How R, pandas, spreadsheets and databases write NULL. Among text they are taken at their word: NA is also Namibia.
 const USUAL_NULLS: [&str; 11] =
     ["NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "Null", "\\N", "None", "NaT"];
-/// Where this share of a column is numbers or times, the rest is more likely a mistake than a reason for text.
-const NEARLY_ALL: f64 = 0.9;
+/// A column with more different texts than this has prose, and not the names of groups.
+const MOST_LABELS: usize = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Integer,
-    /// An integer too large for a double to hold exactly.
-    LongInteger,
-    Fraction,
-    /// A fraction with more digits than a double has.
-    LongFraction,
-    /// With an exponent, or infinite, or NaN.
-    Float,
-    /// Digits that are no amount, as in a postcode.
-    Code,
-    Date,
-    Time,
-    ZonedTime,
-    Boolean,
-    /// How PostgreSQL writes true and false.
-    LetterT,
-    LetterF,
-    Text,
+pub fn is_usual_null(value: &str) -> bool {
+    USUAL_NULLS.contains(&value)
 }
 
-const NUMBERS: [Kind; 5] =
-    [Kind::Integer, Kind::LongInteger, Kind::Fraction, Kind::LongFraction, Kind::Float];
-const TIMES: [Kind; 3] = [Kind::Date, Kind::Time, Kind::ZonedTime];
-
-impl Kind {
-    /// A string of JSON is never a number, whatever it spells.
-    pub fn of(value: &str, is_string: bool) -> Self {
-        let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-        match value {
-            _ if !is_string && double(value).is_some() => match value.parse::<i64>() {
-                _ if is_code(value) => Self::Code,
-                Ok(_) if outgrows_double(value) => Self::LongInteger,
-                Ok(_) => Self::Integer,
-                Err(_) if is_digits(value) => Self::Code,
-                Err(_) if value.contains(char::is_alphabetic) => Self::Float,
-                Err(_) if outgrows_double(value) => Self::LongFraction,
-                Err(_) => Self::Fraction,
-            },
-            _ if !is_string && ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(value)) => {
-                Self::Boolean
-            }
-            "t" if !is_string => Self::LetterT,
-            "f" if !is_string => Self::LetterF,
-            _ if is_digits(value) || !value.starts_with(|first: char| first.is_ascii_digit()) => Self::Text,
-            _ if date(value).is_some() => Self::Date,
-            _ if nanoseconds(value).is_none() => Self::Text,
-            _ if value
-                .bytes()
-                .skip("2026-04-01T".len())
-                .all(|it| it.is_ascii_digit() || b":.".contains(&it)) =>
-            {
-                Self::Time
-            }
-            _ => Self::ZonedTime,
-        }
-    }
-
-    pub fn is_number_or_time(self) -> bool {
-        NUMBERS.contains(&self) || TIMES.contains(&self) || self == Self::Code
-    }
-}
-
-/// How many values of a kind were seen, and the first.
-struct Sighting {
-    count: u64,
-    value: String,
-    place: String,
+/// What a value stands in, which limits what it can mean.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Syntax {
+    Field,
+    /// Spreadsheets part their fields with semicolons where the comma is the decimal separator.
+    SemicolonField,
+    JsonString,
+    JsonLiteral,
 }
 
 #[derive(Default)]
 pub struct Evidence {
-    kinds: BTreeMap<Kind, Sighting>,
+    /// The values that are the same whichever the decimal separator is.
+    common: Tally,
+    pub numbers: Numbers,
+    pub dates: Dates,
+    pub spaces: Spaces,
     nulls: BTreeMap<&'static str, Sighting>,
-    /// Where JSON first has a string with nothing in it.
-    blank: Option<String>,
-    /// The most digits before and after a point.
-    digits: (usize, usize),
+    /// Strings of JSON with nothing in them.
+    blank: Sighting,
+}
+
+#[derive(Default)]
+pub struct Numbers {
+    /// The values that depend on the decimal separator, as each would read them.
+    with_point: Tally,
+    with_comma: Tally,
+    pub only_point: Sighting,
+    pub only_comma: Sighting,
+    /// Like `1.200`, which is a fraction unless something speaks against that.
+    pub plain_either: Sighting,
+    /// Like `1,200` and `€1.200`.
+    pub either: Sighting,
+    /// Whether a value has a decimal comma and cannot be a list, as `1,2` can.
+    pub has_sure_comma: bool,
+    pub has_semicolons: bool,
+    pub has_other_delimiters: bool,
+    /// Like `555 123 456` and `192.168.100.200`.
+    pub maybe_codes: Sighting,
+    pub units: BTreeMap<&'static str, Sighting>,
+    /// Those that are not in the plain spelling.
+    pub rewritten: Sighting,
+    /// Whether one is too small or too large to be a spreadsheet's date.
+    pub has_non_serial: bool,
+}
+
+impl Numbers {
+    fn note_size(&mut self, plain: &str) {
+        self.has_non_serial =
+            self.has_non_serial || !plain.parse().is_ok_and(|it: f64| LIKELY_SERIALS.contains(&it));
+    }
+}
+
+#[derive(Default)]
+pub struct Dates {
+    pub only_day_first: Sighting,
+    pub only_month_first: Sighting,
+    pub either: Sighting,
+    pub short_years: Sighting,
+    /// Those whose time or time zone is not understood.
+    pub unreadable: Sighting,
+}
+
+/// The spaces around the texts of CSV.
+#[derive(Default)]
+pub struct Spaces {
+    pub padded: Sighting,
+    /// By the hash of each text without its spaces: whether it was seen bare, and where with spaces.
+    labels: HashMap<u64, (bool, Sighting), foldhash::fast::FixedState>,
+}
+
+impl Spaces {
+    fn add(&mut self, trimmed: &str, value: Value) {
+        let is_padded = trimmed.len() < value.text.len();
+        if is_padded {
+            self.padded.add(value);
+        }
+        if self.labels.len() <= MOST_LABELS {
+            let (is_bare, padded) = self.labels.entry(xxh3_64(trimmed.as_bytes())).or_default();
+            if is_padded { padded.add(value) } else { *is_bare = true }
+        }
+    }
+
+    fn merge(&mut self, later: &Self) {
+        self.padded.merge(&later.padded);
+        if self.labels.len() <= MOST_LABELS {
+            for (hash, (is_bare, padded)) in &later.labels {
+                let known = self.labels.entry(*hash).or_default();
+                known.0 |= is_bare;
+                known.1.merge(padded);
+            }
+        }
+    }
+
+    /// A label that the column has both with spaces and without, and that would therefore make two groups.
+    pub fn split_label(&self) -> Option<&Sighting> {
+        let mut labels = self.labels.values().filter(|_| self.labels.len() <= MOST_LABELS);
+        labels.find_map(|(is_bare, padded)| padded.any().filter(|_| *is_bare))
+    }
 }
 
 impl Evidence {
-    /// `named_nulls` take the place of the usual ones.
-    pub fn add(&mut self, value: &str, is_string: bool, named_nulls: &[String], place: impl Fn() -> String) {
-        let value = value.trim_ascii();
-        if value.is_empty() && is_string {
-            self.blank.get_or_insert_with(&place);
+    pub fn add(&mut self, written: Value, syntax: Syntax, options: &Options) {
+        let text = written.text.trim_ascii();
+        let value = Value { text, ..written };
+        self.numbers.has_semicolons |= syntax == Syntax::SemicolonField;
+        self.numbers.has_other_delimiters |= syntax == Syntax::Field && value.place.is_some();
+        if text.is_empty() && syntax == Syntax::JsonString {
+            self.blank.add(value);
         }
-        if value.is_empty() || named_nulls.iter().any(|null| null == value) {
+        if text.is_empty() || options.nulls.iter().any(|null| null == text) {
             return;
         }
-        let first = || Sighting { count: 0, value: format!("{value:.60}"), place: place() };
-        if let Some(null) = USUAL_NULLS.iter().find(|null| **null == value && named_nulls.is_empty()) {
-            return self.nulls.entry(null).or_insert_with(first).count += 1;
+        let kind = Kind::of(text);
+        if kind.is_number() {
+            return self.add_plain_number(kind, value, syntax);
+        } else if kind != Kind::Text {
+            let is_string = syntax == Syntax::JsonString && !kind.is_number_or_time();
+            return self.common.add(if is_string { Kind::Text } else { kind }, text, value);
         }
-        let kind = Kind::of(value, is_string);
-        if NUMBERS.contains(&kind) {
-            let (whole, fraction) =
-                value.trim_start_matches(['-', '+']).split_once('.').unwrap_or((value, ""));
-            self.digits = (self.digits.0.max(whole.len()), self.digits.1.max(fraction.len()));
+        // Marks of NULL that the user names take the place of the usual ones.
+        if let Some(null) = USUAL_NULLS.iter().find(|null| **null == text && options.nulls.is_empty()) {
+            return self.nulls.entry(null).or_default().add(value);
         }
-        self.kinds.entry(kind).or_insert_with(first).count += 1;
-    }
-
-    /// What was seen in later rows.
-    pub fn merge(&mut self, later: Self) {
-        fn merge<K: Ord>(into: &mut BTreeMap<K, Sighting>, later: BTreeMap<K, Sighting>) {
-            for (key, seen) in later {
-                let count = seen.count;
-                into.entry(key).or_insert(Sighting { count: 0, ..seen }).count += count;
+        if let Some(date) = WrittenDate::parse(text) {
+            return self.add_date(&date, value);
+        }
+        if !self.add_amount(value, syntax, options) {
+            self.common.add(Kind::Text, text, value);
+            if syntax != Syntax::JsonString {
+                self.spaces.add(text, written);
             }
         }
-        merge(&mut self.kinds, later.kinds);
-        merge(&mut self.nulls, later.nulls);
-        self.blank = self.blank.take().or(later.blank);
-        self.digits = (self.digits.0.max(later.digits.0), self.digits.1.max(later.digits.1));
+    }
+
+    fn add_plain_number(&mut self, kind: Kind, value: Value, syntax: Syntax) {
+        let (numbers, text) = (&mut self.numbers, value.text);
+        numbers.note_size(text);
+        if kind == Kind::Integer
+            || syntax == Syntax::JsonLiteral
+            || kind != Kind::Fraction && !text.contains('.')
+        {
+            return self.common.add(kind, text, value);
+        }
+        numbers.with_point.add(kind, text, value);
+        if may_group_thousands(text) {
+            numbers.with_comma.kinds.entry(Kind::Integer).or_default().add(value);
+            numbers.plain_either.add(value);
+        } else {
+            numbers.only_point.add(value);
+        }
+    }
+
+    /// Returns whether the value is an amount.
+    fn add_amount(&mut self, value: Value, syntax: Syntax, options: &Options) -> bool {
+        let (numbers, text) = (&mut self.numbers, value.text);
+        let point = Amount::parse(text, DecimalMark::Point);
+        // Nobody means thousandths of a dollar by `$1,200`.
+        let is_english = text.contains(',') && point.as_ref().is_some_and(|it| ["$", "£"].contains(&it.unit));
+        let comma = Amount::parse(text, DecimalMark::Comma).filter(|_| !is_english);
+        let Some(unit) = point.as_ref().or(comma.as_ref()).map(|it| it.unit) else { return false };
+        let is_digits_and = |sign: u8| text.bytes().all(|byte| byte.is_ascii_digit() || byte == sign);
+        if text.len() >= "555 123 456".len() && (is_digits_and(b' ') || is_digits_and(b'.')) {
+            numbers.maybe_codes.add(value);
+        }
+        if !unit.is_empty() {
+            numbers.units.entry(unit).or_default().add(value);
+            self.common.has_amounts = true;
+        }
+        numbers.rewritten.add(value);
+        let is_common = point == comma;
+        match (&point, &comma) {
+            _ if is_common => {}
+            (Some(_), Some(_)) => numbers.either.add(value),
+            (Some(_), None) => numbers.only_point.add(value),
+            (None, _) => {
+                numbers.only_comma.add(value);
+                numbers.has_sure_comma |= syntax == Syntax::SemicolonField || !is_digits_and(b',');
+            }
+        }
+        for (amount, mark) in
+            [(point, DecimalMark::Point), (comma.filter(|_| !is_common), DecimalMark::Comma)]
+        {
+            let Some(plain) = amount.map(|it| it.plain(options.text.percent)) else { continue };
+            numbers.note_size(&plain);
+            let tally = match mark {
+                _ if is_common => &mut self.common,
+                DecimalMark::Point => &mut numbers.with_point,
+                DecimalMark::Comma => &mut numbers.with_comma,
+            };
+            tally.add(Kind::of(&plain), &plain, value);
+        }
+        true
+    }
+
+    fn add_date(&mut self, date: &WrittenDate, value: Value) {
+        let kind = Kind::of(&date.iso_in_any_order());
+        self.common.add(if kind == Kind::Text { Kind::Time } else { kind }, value.text, value);
+        match (date.day_first, date.month_first) {
+            _ if kind == Kind::Text => self.dates.unreadable.add(value),
+            _ if date.has_short_year => self.dates.short_years.add(value),
+            (one, other) if one == other => {}
+            (Some(_), Some(_)) => self.dates.either.add(value),
+            (Some(_), None) => self.dates.only_day_first.add(value),
+            (None, _) => self.dates.only_month_first.add(value),
+        }
+    }
+
+    /// Adds what was seen in later rows.
+    pub fn merge(&mut self, later: Self) {
+        let Self { common, numbers, dates, spaces, nulls, blank } = self;
+        common.merge(&later.common);
+        numbers.with_point.merge(&later.numbers.with_point);
+        numbers.with_comma.merge(&later.numbers.with_comma);
+        numbers.only_point.merge(&later.numbers.only_point);
+        numbers.only_comma.merge(&later.numbers.only_comma);
+        numbers.plain_either.merge(&later.numbers.plain_either);
+        numbers.either.merge(&later.numbers.either);
+        numbers.maybe_codes.merge(&later.numbers.maybe_codes);
+        numbers.rewritten.merge(&later.numbers.rewritten);
+        numbers.has_sure_comma |= later.numbers.has_sure_comma;
+        numbers.has_semicolons |= later.numbers.has_semicolons;
+        numbers.has_other_delimiters |= later.numbers.has_other_delimiters;
+        numbers.has_non_serial |= later.numbers.has_non_serial;
+        merge_each(&mut numbers.units, &later.numbers.units);
+        dates.only_day_first.merge(&later.dates.only_day_first);
+        dates.only_month_first.merge(&later.dates.only_month_first);
+        dates.either.merge(&later.dates.either);
+        dates.short_years.merge(&later.dates.short_years);
+        dates.unreadable.merge(&later.dates.unreadable);
+        spaces.merge(&later.spaces);
+        merge_each(nulls, &later.nulls);
+        blank.merge(&later.blank);
+    }
+
+    /// The kinds of all values if `mark` is the decimal separator. One that only the other mark reads is then a text.
+    pub fn tally(&self, mark: DecimalMark) -> Tally {
+        let (read, unread) = match mark {
+            DecimalMark::Point => (&self.numbers.with_point, &self.numbers.only_comma),
+            DecimalMark::Comma => (&self.numbers.with_comma, &self.numbers.only_point),
+        };
+        let mut tally = self.common.clone();
+        tally.merge(read);
+        if let Some(unread) = unread.any() {
+            tally.kinds.entry(Kind::Text).or_default().merge(unread);
+        }
+        tally
+    }
+
+    pub fn count(&self) -> u64 {
+        self.tally(DecimalMark::Point).kinds.values().map(|seen| seen.count).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.kinds.is_empty() && self.nulls.is_empty()
+        !self.has_values() && self.nulls.is_empty()
     }
 
     pub fn has_values(&self) -> bool {
-        !self.kinds.is_empty()
+        self.count() > 0
     }
 
-    pub fn has_zones(&self) -> bool {
-        self.kinds.contains_key(&Kind::ZonedTime)
+    pub fn has(&self, kind: Kind) -> bool {
+        self.common.kinds.contains_key(&kind)
     }
 
     /// The usual marks of NULL that were seen, and a remark on them.
@@ -153,61 +294,6 @@ impl Evidence {
 
     /// A remark for a column that is not text.
     pub fn about_blanks(&self) -> String {
-        self.blank.iter().map(|place| format!("\"\" (first in {place}) is read as NULL")).collect()
-    }
-
-    /// The type, and why.
-    pub fn choose(&self, name: &str) -> Result<(DataType, String)> {
-        use Kind::*;
-        let count = |kinds: &[Kind]| {
-            kinds.iter().filter_map(|kind| self.kinds.get(kind)).map(|it| it.count).sum::<u64>()
-        };
-        let total: u64 = self.kinds.values().map(|seen| seen.count).sum();
-        let all_are = |kinds: &[Kind]| total == count(kinds);
-        let any = |kinds: &[Kind]| kinds.iter().find_map(|kind| self.kinds.get(kind));
-        let because = |seen: &Sighting| format!("{} has {:?}", seen.place, seen.value);
-        let text = |why: String| Ok((DataType::Utf8View, why));
-
-        if total == 0 {
-            return text("no row that was looked at has a value".into());
-        } else if let Some(code) = any(&[Code]) {
-            return text(format!("{}, which would not be the same as a number", because(code)));
-        } else if all_are(&[Integer, LongInteger]) {
-            return Ok((DataType::Int64, "whole numbers".into()));
-        } else if all_are(&[Boolean]) || (all_are(&[LetterT, LetterF]) && self.kinds.len() == 2) {
-            return Ok((DataType::Boolean, "true or false".into()));
-        } else if all_are(&[Date]) {
-            return Ok((DataType::Date32, "dates".into()));
-        } else if all_are(&TIMES) {
-            return Ok((TIMESTAMP, "dates with times".into()));
-        } else if let Some(fraction) = any(&[Float, Fraction, LongFraction]).filter(|_| all_are(&NUMBERS)) {
-            let Some(long) = any(&[LongInteger, LongFraction]) else {
-                return Ok((DataType::Float64, because(fraction)));
-            };
-            let why = format!("{}, which is too many digits for a DOUBLE", because(long));
-            if self.digits.0 + self.digits.1 <= 38 && any(&[Float]).is_none() {
-                return Ok((DataType::Decimal128(38, self.digits.1 as i8), why));
-            }
-            let advice = format!("give --type {name}=DOUBLE to round it, or --type {name}=VARCHAR");
-            return Err(Error::user("bad_value", format!("column {name:?}: {why}; {advice}")));
-        }
-
-        let (usual, words) =
-            if count(&TIMES) > count(&NUMBERS) { (&TIMES[..], "dates") } else { (&NUMBERS[..], "numbers") };
-        let (_, odd) = self.kinds.iter().rfind(|(kind, _)| !usual.contains(kind)).expect("not all are alike");
-        match count(usual) as f64 / total as f64 {
-            0.0 => text("text".into()),
-            share if share < NEARLY_ALL => text(format!("some are {words}, but {}", because(odd))),
-            _ => {
-                let advice = format!(
-                    "give --null {:?} if that means NULL, or --type {name}=VARCHAR to keep it as text",
-                    odd.value
-                );
-                Err(Error::user(
-                    "bad_value",
-                    format!("column {name:?} is {words}, but {}; {advice}", because(odd)),
-                ))
-            }
-        }
+        self.blank.any().iter().map(|it| format!("\"\" (first in {}) is read as NULL", it.place)).collect()
     }
 }

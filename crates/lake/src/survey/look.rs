@@ -4,9 +4,11 @@ use ballpark_error::Result;
 use indexmap::{IndexMap, IndexSet};
 
 use super::Depth;
-use super::evidence::{Evidence, Kind};
+use super::evidence::{Evidence, Syntax};
+use super::kind::{Value, is_number_or_date};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
 use crate::options::Source;
+use crate::read::csv::empty_rows_error;
 use crate::read::guarded;
 use crate::read::nested::Leaf;
 use crate::read::sniff::{self, Opened};
@@ -19,6 +21,10 @@ pub struct Look {
     pub evidence: IndexMap<String, Evidence>,
     /// The fields of JSON that were `{}` in some row.
     pub empty_objects: IndexSet<String>,
+    /// Whether CSV has rows of bare delimiters, which cannot be data.
+    pub has_empty_rows: bool,
+    /// What the user should be told of the lines that were left out.
+    pub notes: Vec<String>,
 }
 
 pub enum Shape {
@@ -48,27 +54,50 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
     let object = Object::open(file, block).map_err(|error| error.during(file.name()))?;
     let short_name = file.name().rsplit('/').next().unwrap_or_default();
     let mut evidence: IndexMap<String, Evidence> = IndexMap::new();
-    let mut note = |name: &str, first_row: u64, values: &mut dyn Iterator<Item = Option<(&str, bool)>>| {
+    let mut note = |name: &str, first_row: u64, values: &mut dyn Iterator<Item = Option<(&str, Syntax)>>| {
         let evidence = evidence.entry(name.into()).or_default();
         for (row, value) in (first_row..).zip(values) {
-            let Some((value, is_string)) = value else { continue };
-            evidence.add(value, is_string, &reading.options.nulls, || format!("row {row} of {short_name}"));
+            let Some((text, syntax)) = value else { continue };
+            evidence.add(Value { text, place: Some((row, short_name)) }, syntax, &reading.options);
         }
     };
     let mut empty_objects = IndexSet::new();
+    let (mut has_empty_rows, mut notes) = (false, Vec::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
         Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
         Opened::Csv(mut reader) => {
             require_header(&reader.names, reading)?;
             reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
+            let syntax =
+                if reader.dialect.delimiter == b';' { Syntax::SemicolonField } else { Syntax::Field };
+            let mut has_nulls = vec![false; reader.names.len()];
             while let Some(records) = reader.next_batch()? {
+                has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
-                    let mut values = records.column(field).map(|value| Some((value?, false)));
+                    let values = records.column(field).inspect(|value| has_nulls[field] |= value.is_none());
+                    let mut values = values.map(|value| Some((value?, syntax)));
                     note(name, records.first_row, &mut values);
                 }
                 if depth == Depth::Sample {
                     break;
                 }
+            }
+            // Where some column always has a value, a row with none is only a gap in a sheet.
+            if has_empty_rows && !has_nulls.contains(&false) {
+                return Err(empty_rows_error());
+            }
+            notes.extend(reader.title.map(|title| {
+                format!("The lines above the header of {short_name} are left out, from {title:?} on.")
+            }));
+            if reader.dialect.is_padded && reading.options.text.trim_spaces.is_none() {
+                notes.push(format!(
+                    "The spaces around the fields of {short_name} are left out; --trim-spaces no keeps them."
+                ));
+            }
+            if has_empty_rows {
+                notes.push(format!(
+                    "The empty rows of {short_name} are left out; --empty-rows keep loads them as NULLs."
+                ));
             }
             Ok(Shape::Csv(reader.names))
         }
@@ -77,8 +106,11 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 let (columns, empty) = objects.cells(&|name| reading.keeps_whole(name))?;
                 empty_objects.extend(empty);
                 for (name, cells) in columns {
-                    let mut values =
-                        cells.iter().map(|cell| cell.as_ref().map(|it| (&*it.text, it.is_string)));
+                    let mut values = cells.iter().map(|cell| {
+                        cell.as_ref().map(|it| {
+                            (&*it.text, if it.is_string { Syntax::JsonString } else { Syntax::JsonLiteral })
+                        })
+                    });
                     note(&name, objects.first_row, &mut values);
                 }
                 if depth == Depth::Sample {
@@ -88,17 +120,13 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             Ok(Shape::Json)
         }
     })?;
-    Ok(Look { shape, evidence, empty_objects })
+    Ok(Look { shape, evidence, empty_objects, has_empty_rows, notes })
 }
 
 /// A file with no header would lose its first row to the names of the columns.
 fn require_header(names: &[String], reading: &Reading) -> Result<()> {
     let is_known = |name: &str| find(reading.columns.iter().map(|column| &column.name), name).is_some();
-    let is_value = |name: &&String| {
-        name.contains(|it: char| it.is_ascii_digit())
-            && Kind::of(name, false).is_number_or_time()
-            && !is_known(name)
-    };
+    let is_value = |name: &&String| is_number_or_date(name) && !is_known(name);
     match names.iter().find(is_value).filter(|_| reading.options.header.is_none()) {
         None => Ok(()),
         Some(value) => Err(bad_file(format!(

@@ -4,8 +4,10 @@
 //! else a guess from its text. Only some files and rows are looked at. A later value that does not fit is an error with
 //! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss.
 
+mod conventions;
 mod evidence;
 mod fields;
+mod kind;
 mod look;
 
 use std::sync::Arc;
@@ -17,11 +19,14 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use self::evidence::Evidence;
-pub(crate) use self::evidence::Kind;
+use self::conventions::Conventions;
+pub(crate) use self::evidence::is_usual_null;
+use self::evidence::{Evidence, Syntax};
+use self::kind::Value;
+pub(crate) use self::kind::{Kind, is_number_or_date};
 use self::look::{Look, Shape, look};
 use crate::list::Declared;
-use crate::options::{covers, is_inside};
+use crate::options::{Treatment, covers, is_inside};
 use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
 use crate::read::values::TIMESTAMP;
@@ -29,6 +34,8 @@ use crate::reading::{Column, Origin, find, unpadded};
 use crate::{File, Listing, Options, Reading, bad_file};
 
 const SAMPLED_FILES: usize = 64;
+/// The files of one source are alike, so more notes than this would only repeat these.
+const MOST_NOTES: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Depth {
@@ -69,6 +76,7 @@ pub fn survey(
         data_type: field.data_type().clone(),
         origin: Origin::Given,
         nulls: Vec::new(),
+        notation: Default::default(),
     });
     let columns = known.collect_vec();
     let (stored, declared) = (columns.len(), listing.declared.clone());
@@ -80,6 +88,9 @@ pub fn survey(
     let looks: Vec<_> = sample.par_iter().map(|file| look(file, &reading, depth)).collect();
     let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
     reading.options.spare_namesakes(looks.iter().map(Look::names));
+    if looks.iter().any(|look| look.has_empty_rows) {
+        reading.options.text.empty_rows.get_or_insert(Treatment::Skip);
+    }
     let options = &reading.options.clone();
     let seen = gather(&mut looks, files, &reading)?;
     let is_undeclared = |column: &&Column| find(seen.keys(), &column.name).is_none();
@@ -96,8 +107,9 @@ pub fn survey(
         reading: Arc::new(reading.clone()),
         new_columns: Vec::new(),
         remarks: Vec::new(),
-        notes: Vec::new(),
+        notes: looks.iter().flat_map(|look| look.notes.clone()).take(MOST_NOTES).collect(),
     };
+    let conventions = Conventions::new(seen.values().map(|seen| &seen.evidence), &options.text);
     for (name, seen) in seen.iter().sorted_by_key(|(_, seen)| !seen.is_stored) {
         let at = find(reading.columns[..stored].iter().map(|column| &column.name), name);
         if at.is_none() && seen.is_stored && table.is_some() && !options.merge_schema {
@@ -109,7 +121,8 @@ pub fn survey(
                 format!("the table has a column {name:?}, so it cannot be left out and filtered on");
             return Err(Error::user("schema_mismatch", message));
         }
-        let (mut column, remark) = seen.settle(name, at.map(|at| &reading.columns[at]), options)?;
+        let (mut column, remark) =
+            seen.settle(name, at.map(|at| &reading.columns[at]), options, &conventions)?;
         if column.origin == Origin::Guessed && !seen.evidence.has_values() && depth == Depth::Sample {
             column.origin = Origin::Unseen;
         }
@@ -181,7 +194,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         let seen = by_source.entry(name.clone()).or_default();
         seen.is_in_folders = true;
         let value = unpadded(value.as_deref().unwrap_or_default());
-        seen.evidence.add(value, false, &options.nulls, || "a folder's name".into());
+        seen.evidence.add(Value { text: value, place: None }, Syntax::Field, options);
     }
 
     let is_json = looks.iter().any(|look| matches!(look.shape, Shape::Json));
@@ -292,7 +305,13 @@ fn require_known<'a>(
 
 impl Seen {
     /// The column, and what there is to say about it. `known` is the table's.
-    fn settle(&self, name: &str, known: Option<&Column>, options: &Options) -> Result<(Column, String)> {
+    fn settle(
+        &self,
+        name: &str,
+        known: Option<&Column>,
+        options: &Options,
+        conventions: &Conventions,
+    ) -> Result<(Column, String)> {
         let (data_type, origin, why) = match (options.type_of(name), known) {
             (Some(named), Some(known)) if *named != known.data_type => {
                 let message = format!(
@@ -305,18 +324,23 @@ impl Seen {
             (None, Some(known)) => (known.data_type.clone(), Origin::Given, String::new()),
             (None, None) => match self.widest(name)? {
                 Some(declared) => (declared, Origin::Given, String::new()),
-                None => self.evidence.choose(name).map(|(guess, why)| (guess, Origin::Guessed, why))?,
+                None => conventions
+                    .choose(name, &self.evidence)
+                    .map(|(guess, why)| (guess, Origin::Guessed, why))?,
             },
         };
+        let (notation, about_notation) = conventions.notation(name, &self.evidence, &data_type)?;
         let (nulls, about_nulls) = match self.evidence.usual_nulls() {
             Some(usual) if data_type != DataType::Utf8View => usual,
             _ => (options.nulls.clone(), String::new()),
         };
         let is = |test: fn(&DataType) -> bool| self.leaves.iter().any(|leaf| test(&leaf.data_type));
-        let has_zones = self.evidence.has_zones() || is(|it| matches!(it, DataType::Timestamp(_, Some(_))));
+        let has_zones =
+            self.evidence.has(Kind::ZonedTime) || is(|it| matches!(it, DataType::Timestamp(_, Some(_))));
         let remarks = [
             (self.is_in_folders && known.is_none() && self.leaves.is_empty(), "from the names of folders"),
             (true, &why),
+            (true, &about_notation),
             (true, &about_nulls),
             (data_type != DataType::Utf8View, &self.evidence.about_blanks()),
             (has_zones && data_type == TIMESTAMP, "times with a zone are stored in UTC"),
@@ -326,7 +350,7 @@ impl Seen {
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
         let name = known.map_or(name, |known| &known.name).into();
-        Ok((Column { name, data_type, origin, nulls }, remark))
+        Ok((Column { name, data_type, origin, nulls, notation }, remark))
     }
 
     /// The type that holds whatever the files declare, if any does declare one.

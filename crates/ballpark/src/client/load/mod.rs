@@ -67,6 +67,10 @@ impl Options {
         let target = Target { table: table.into(), sources: vec![source.into()], ..Target::default() };
         Self { target, load_id: Some(load_id.into()), ..Self::default() }
     }
+
+    pub fn reading(self, reading: ballpark_lake::Options) -> Self {
+        Self { target: Target { reading, ..self.target }, ..self }
+    }
 }
 
 pub async fn run(client: &Client, options: Options) -> Result<()> {

@@ -1,0 +1,306 @@
+//! Bytes to fields.
+//!
+//! csv-core does the cutting. Three things that it passes over would lose rows here: a blank line, which is how a table of
+//! one column writes NULL, a file that ends inside a quoted field, and a stray quote, which swallows all up to the next.
+
+mod screening;
+
+use std::collections::VecDeque;
+use std::io::BufRead;
+
+use ballpark_error::{Error, Result};
+use csv_core::ReadRecordResult;
+
+use super::layout::{self, Layout};
+use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
+use crate::options::TextOptions;
+use crate::read::sniff::{NOT_UTF8, Text, skip_line, unread};
+use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES};
+use crate::{Reading, bad_file};
+
+/// So many rows are held back for the next batch, so that the end of a file is judged beside the rows above it.
+const HELD_ROWS: usize = 256;
+
+/// Some rows, with their fields end to end.
+pub struct Records {
+    /// The number of the first. The header is row 0.
+    pub first_row: u64,
+    /// Whether rows of bare delimiters were left out among them.
+    pub had_empty_rows: bool,
+    text: String,
+    /// Where each field starts, and where the last one ends.
+    bounds: Vec<usize>,
+    fields: usize,
+}
+
+impl Records {
+    pub fn len(&self) -> usize {
+        (self.bounds.len() - 1) / self.fields
+    }
+
+    pub fn column(&self, field: usize) -> impl Iterator<Item = Option<&str>> {
+        let bounds = self.bounds.windows(2).skip(field).step_by(self.fields);
+        bounds.map(|bounds| Some(&self.text[bounds[0]..bounds[1]]).filter(|value| !value.is_empty()))
+    }
+}
+
+/// The rows of a batch that is still being read, laid out as in [`Records`].
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    text: &'a [u8],
+    bounds: &'a [usize],
+    pub fields: usize,
+}
+
+impl<'a> Rows<'a> {
+    pub fn len(self) -> usize {
+        (self.bounds.len() - 1) / self.fields
+    }
+
+    /// Without the spaces around it. One that is not UTF-8 counts as empty here, and is refused with its batch.
+    pub fn cell(self, row: usize, field: usize) -> &'a str {
+        let at = row * self.fields + field;
+        str::from_utf8(&self.text[self.bounds[at]..self.bounds[at + 1]]).unwrap_or_default().trim()
+    }
+
+    pub fn last_cells(self) -> impl Iterator<Item = &'a [u8]> {
+        self.bounds[self.bounds.len() - 1 - self.fields..].windows(2).map(move |it| &self.text[it[0]..it[1]])
+    }
+}
+
+pub struct RecordReader {
+    /// Fields after the last of these have no name, and must have no value.
+    pub names: Vec<String>,
+    pub dialect: Dialect,
+    /// The first of the lines above the header that were left out unasked.
+    pub title: Option<String>,
+    fields: usize,
+    options: TextOptions,
+    had_empty_rows: bool,
+    /// The number of the row that follows the last empty line or row of totals.
+    after_gap: Option<u64>,
+    /// How many rows have been read that are not empty, totals included.
+    rows_read: u64,
+    /// For each of the last rows, which may be the footer: whether it is in the batch.
+    footer: VecDeque<bool>,
+    /// The first fault, with the count of rows read up to it. It is forgiven if it turns out to be in the footer.
+    fault: Option<(u64, Error)>,
+    /// The number of the row that follows the last row of totals.
+    after_totals: Option<u64>,
+    has_ended: bool,
+    /// The header's fields, end to end. Files that were joined by `cat` repeat it.
+    header: Option<Vec<u8>>,
+    file: Text,
+    cutter: csv_core::Reader,
+    quoting: Option<Quoting>,
+    next_row: u64,
+    /// If so, a line feed now belongs to the line before.
+    after_return: bool,
+    /// The batch that is being read, as in [`Records`].
+    text: Vec<u8>,
+    bounds: Vec<usize>,
+    /// Room for what one call of the cutter gives.
+    cut_text: Vec<u8>,
+    cut_ends: Vec<usize>,
+}
+
+impl RecordReader {
+    pub fn new(file: Text, reading: &Reading) -> Result<Self> {
+        let has_header = reading.options.header != Some(false);
+        let (Layout { dialect, title, width, used_width }, file) = layout::open(file, reading)?;
+        let Dialect { delimiter, has_quotes, .. } = dialect;
+        let mut reader = Self {
+            names: Vec::new(),
+            dialect,
+            title,
+            fields: 0,
+            options: reading.options.text.clone(),
+            had_empty_rows: false,
+            after_gap: None,
+            rows_read: 0,
+            footer: VecDeque::new(),
+            fault: None,
+            after_totals: None,
+            has_ended: false,
+            header: None,
+            cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
+            quoting: has_quotes.then_some(Quoting::new(delimiter)),
+            file,
+            next_row: u64::from(!has_header),
+            after_return: false,
+            text: Vec::new(),
+            bounds: vec![0],
+            cut_text: vec![0; 1 << 16],
+            cut_ends: vec![0; 1 << 10],
+        };
+        if !reader.read_row().map_err(|error| error.during(row_name(reader.next_row)))? {
+            return Err(bad_file("the file is empty"));
+        }
+        let fields = reader.bounds.len() - 1;
+        reader.fields = fields;
+        let mut names = reading.field_names.clone();
+        names.resize(fields, String::new());
+        if has_header {
+            reader.header = Some(reader.text.clone()).filter(|_| fields > 1);
+            let header = reader.take_rows(1)?;
+            let name = |field| header.column(field).flatten().collect::<String>().trim().to_owned();
+            names = (0..fields).map(name).collect();
+            // A delimiter at the end of each line, or of each but the header, makes no column.
+            while names.len() > used_width
+                && names[names.len() - 1].is_empty()
+                && !reading.names(&numbered(names.len() - 1))
+            {
+                names.pop();
+            }
+            reader.fields = width.filter(|&it| it == fields + 1 && used_width <= fields).unwrap_or(fields);
+            for _ in 0..reader.options.skip_after_header.unwrap_or(0) {
+                reader.read_row()?;
+                reader.truncate(1);
+            }
+        } else {
+            reader.admit(1)?;
+        }
+        let or_numbered = |(field, name): (_, String)| if name.is_empty() { numbered(field) } else { name };
+        reader.names = names.into_iter().enumerate().map(or_numbered).collect();
+        Ok(reader)
+    }
+
+    pub fn next_batch(&mut self) -> Result<Option<Records>> {
+        let least_held = usize::from(self.options.skip_footer.unwrap_or(0)) + 1;
+        let (least_bounds, most_bounds) = (least_held * self.fields + 1, BATCH_ROWS * self.fields);
+        while !self.has_ended {
+            let before = self.bounds.len();
+            if before > least_bounds && (before > most_bounds || self.text.len() + 8 * before >= BATCH_BYTES)
+            {
+                break;
+            }
+            match self.read_row().map_err(|error| error.during(row_name(self.row_at(before))))? {
+                true => self.admit(before)?,
+                false => self.end()?,
+            }
+        }
+        let rows = self.rows().len();
+        let held = if self.has_ended { 0 } else { (rows / 2).min(HELD_ROWS).max(least_held) };
+        let records = self.take_rows(rows - held)?;
+        for field in self.names.len()..self.fields {
+            if let Some(row) = records.column(field).position(|it| it.is_some_and(|it| !it.trim().is_empty()))
+            {
+                let error = bad_file(format!(
+                    "it has a value in field {}, which has no name; name it in the header",
+                    field + 1
+                ));
+                return Err(error.during(row_name(records.first_row + row as u64)));
+            }
+        }
+        Ok((records.len() > 0 || records.had_empty_rows).then_some(records))
+    }
+
+    fn rows(&self) -> Rows<'_> {
+        Rows { text: &self.text, bounds: &self.bounds, fields: self.fields }
+    }
+
+    /// The number of the row that was read when the batch had so many bounds.
+    fn row_at(&self, bounds: usize) -> u64 {
+        self.next_row + ((bounds - 1) / self.fields.max(1)) as u64
+    }
+
+    /// Takes back the rows that were read since the batch had so many bounds.
+    fn truncate(&mut self, bounds: usize) {
+        self.bounds.truncate(bounds);
+        self.text.truncate(self.bounds[bounds - 1]);
+    }
+
+    /// Adds one row to the batch, unless the file has ended.
+    fn read_row(&mut self) -> Result<bool> {
+        loop {
+            match unread(&mut self.file)?.first() {
+                None => return Ok(false),
+                Some(b'\n') if self.after_return => self.consume(1),
+                Some(b'\n' | b'\r') if self.fields == 1 => {
+                    self.consume(1);
+                    self.bounds.push(self.text.len());
+                    return Ok(true);
+                }
+                Some(b'\n' | b'\r') => {
+                    self.consume(1);
+                    self.after_gap = Some(self.row_at(self.bounds.len()));
+                }
+                Some(&first) if Some(first) == self.options.comment => skip_line(&mut self.file)?,
+                Some(_) => return self.cut_row().map(|()| true),
+            }
+        }
+    }
+
+    fn cut_row(&mut self) -> Result<()> {
+        let (start, mut row_bytes) = (self.text.len(), 0);
+        while row_bytes < MAX_ROW_BYTES {
+            let unread = unread(&mut self.file)?;
+            // A line feed ends a last line that has none, unless it falls within quotes.
+            let (is_end, input) = if unread.is_empty() { (true, &b"\n"[..]) } else { (false, unread) };
+            let (outcome, read, bytes, ends) =
+                self.cutter.read_record(input, &mut self.cut_text, &mut self.cut_ends);
+            self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
+            self.text.extend_from_slice(&self.cut_text[..bytes]);
+            self.bounds.extend(self.cut_ends[..ends].iter().map(|end| start + end));
+            self.consume(if is_end { 0 } else { read });
+            row_bytes += read as u64;
+            match outcome {
+                ReadRecordResult::Record => return Ok(()),
+                _ if is_end => {
+                    return Err(bad_file(format!(
+                        "a quote is never closed; was the file cut short? {ESCAPE_ADVICE}"
+                    )));
+                }
+                _ => {}
+            }
+        }
+        Err(bad_file("it is longer than 16 MiB; is a quote left open?"))
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.after_return = self.file.buffer()[..bytes].ends_with(b"\r");
+        self.file.consume(bytes);
+    }
+
+    /// Takes the first rows of the batch. The others begin the next.
+    fn take_rows(&mut self, rows: usize) -> Result<Records> {
+        let fields = self.fields;
+        let bounds = &self.bounds[..=rows * fields];
+        let end = bounds[rows * fields];
+        let is_cut_between_characters =
+            |text: &&str| text.is_ascii() || bounds.iter().all(|&at| text.is_char_boundary(at));
+        let Some(text) = str::from_utf8(&self.text[..end]).ok().filter(is_cut_between_characters) else {
+            return Err(self.not_text(fields));
+        };
+        if self.next_row == 0 && text.contains('\0') {
+            return Err(self.not_text(usize::MAX));
+        }
+        let had_empty_rows = std::mem::take(&mut self.had_empty_rows);
+        let records = Records {
+            first_row: self.next_row,
+            had_empty_rows,
+            text: text.into(),
+            bounds: bounds.into(),
+            fields,
+        };
+        self.next_row += rows as u64;
+        self.text.drain(..end);
+        self.bounds.drain(..rows * fields);
+        self.bounds.iter_mut().for_each(|bound| *bound -= end);
+        Ok(records)
+    }
+
+    fn not_text(&self, fields: usize) -> Error {
+        let is_text = |bounds: &&[usize]| str::from_utf8(&self.text[bounds[0]..bounds[1]]).is_ok();
+        let sound_rows = self.bounds.windows(2).take_while(is_text).count() / fields;
+        bad_file(NOT_UTF8).during(row_name(self.next_row + sound_rows as u64))
+    }
+}
+
+fn numbered(field: usize) -> String {
+    format!("column{field}")
+}
+
+fn row_name(row: u64) -> String {
+    if row == 0 { "header".into() } else { format!("row {row}") }
+}

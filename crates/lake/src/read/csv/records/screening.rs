@@ -1,0 +1,131 @@
+//! Which of the rows that are read are data. Empty rows, totals and a footer are dropped, or the file is refused for them.
+
+use ballpark_error::{Error, Result};
+
+use super::{RecordReader, row_name};
+use crate::bad_file;
+use crate::options::Treatment;
+use crate::read::csv::totals;
+use crate::read::sniff::BYTE_ORDER_MARK;
+use crate::survey::is_number_or_date;
+
+impl RecordReader {
+    /// Keeps, drops or refuses the row that has just been read. The batch had `before` bounds without it.
+    #[inline]
+    pub(super) fn admit(&mut self, before: usize) -> Result<()> {
+        let row = &self.text[self.bounds[before - 1]..];
+        let is_ordinary = self.bounds.len() - before == self.fields
+            && row.first().is_some_and(|byte| !byte.is_ascii_whitespace())
+            && self.options.skip_footer.is_none()
+            && !self.starts_another_file(row)
+            && !self.is_total();
+        if is_ordinary { Ok(()) } else { self.admit_unusual(before) }
+    }
+
+    #[inline]
+    fn is_total(&self) -> bool {
+        self.options.totals != Some(Treatment::Keep) && totals::is_labelled(self.rows())
+    }
+
+    fn admit_unusual(&mut self, before: usize) -> Result<()> {
+        let (row, found) = (&self.text[self.bounds[before - 1]..], self.bounds.len() - before);
+        let keeps_empty =
+            found == self.fields && (found == 1 || self.options.empty_rows == Some(Treatment::Keep));
+        if row.trim_ascii().is_empty() && !keeps_empty {
+            self.had_empty_rows |= found == self.fields;
+            self.drop_as_gap(before);
+            return Ok(());
+        }
+        let (is_kept, fault) = if found != self.fields {
+            (false, Some(ragged_error(row, found, self.fields)))
+        } else if self.starts_another_file(row) {
+            let advice = "load files that each have one as they are, not joined";
+            (false, Some(bad_file(format!("it repeats the header or a byte order mark; {advice}"))))
+        } else if self.is_total() {
+            self.after_totals = Some(self.row_at(before));
+            (false, self.options.totals.is_none().then(totals_error))
+        } else {
+            (true, None)
+        };
+        if !is_kept {
+            self.drop_as_gap(before);
+        }
+        self.rows_read += 1;
+        if self.fault.is_none() {
+            self.fault = fault.map(|error| (self.rows_read, error.during(row_name(self.row_at(before)))));
+        }
+        let footer_rows = self.options.skip_footer.unwrap_or(0);
+        self.footer.push_front(is_kept);
+        self.footer.truncate(footer_rows.into());
+        let is_above_footer = |(at, _): &mut (u64, _)| self.rows_read - *at >= footer_rows.into();
+        self.fault.take_if(is_above_footer).map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn drop_as_gap(&mut self, before: usize) {
+        self.truncate(before);
+        self.after_gap = Some(self.row_at(before));
+    }
+
+    /// Drops or refuses what a sheet has below its table.
+    pub(super) fn end(&mut self) -> Result<()> {
+        self.has_ended = true;
+        let footer_rows = self.footer.iter().filter(|is_kept| **is_kept).count();
+        self.truncate(self.bounds.len() - footer_rows * self.fields);
+        if self.options.skip_footer.is_none() {
+            self.require_no_notes()?;
+        }
+        if self.options.totals != Some(Treatment::Keep) && totals::adds_up(self.rows(), self.next_row == 1) {
+            let before = self.bounds.len() - self.fields;
+            match self.options.totals {
+                None => return Err(totals_error().during(row_name(self.row_at(before)))),
+                // The row above the totals is data, whatever it adds up to.
+                Some(_) if self.after_totals == Some(self.row_at(self.bounds.len())) => {}
+                Some(_) => self.truncate(before),
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes under a table have words in their first field and nothing else, unlike every row above them.
+    fn require_no_notes(&self) -> Result<()> {
+        let rows = self.rows();
+        let is_lone = |&row: &usize| (1..rows.fields).all(|field| rows.cell(row, field).is_empty());
+        let is_words = |text: &str| !text.is_empty() && !is_number_or_date(text);
+        let notes =
+            (0..rows.len()).rev().take_while(|row| is_lone(row) && is_words(rows.cell(*row, 0))).count();
+        let first = rows.len() - notes;
+        if notes == 0 || first == 0 || (0..first).any(|row| is_lone(&row)) {
+            return Ok(());
+        }
+        let (text, number) = (rows.cell(first, 0), self.next_row + first as u64);
+        if self.after_gap != Some(number) && (rows.fields == 2 || !text.contains(' ')) {
+            return Ok(());
+        }
+        let advice = format!("give --skip-footer {notes} to leave it out, or --skip-footer 0 if it is data");
+        let error = bad_file(format!(
+            "it has only {:?}, and may be a note below the table; {advice}",
+            format!("{text:.60}")
+        ));
+        Err(error.during(row_name(number)))
+    }
+
+    /// Spreadsheets begin each file with a byte order mark.
+    fn starts_another_file(&self, row: &[u8]) -> bool {
+        row.starts_with(BYTE_ORDER_MARK) || self.header.as_deref() == Some(row)
+    }
+}
+
+fn ragged_error(row: &[u8], found: usize, fields: usize) -> Error {
+    let advice = match row {
+        [b'#', ..] => "if it is a comment, give --comment '#'",
+        _ => {
+            "mend it, or leave out what is above the header with --skip-lines, and what is below the table with --skip-footer"
+        }
+    };
+    bad_file(format!("it has {found} fields, and the first line {fields}; {advice}"))
+}
+
+fn totals_error() -> Error {
+    let advice = "give --totals skip to leave such rows out, or --totals keep if they are data";
+    bad_file(format!("it looks like a row of totals, which would count the rows above it twice; {advice}"))
+}

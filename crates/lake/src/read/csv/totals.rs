@@ -1,0 +1,118 @@
+//! Rows of a sheet that sum up other rows, and would count twice if they were loaded.
+//!
+//! Anywhere in a file, such a row is known by its label. The last row is also known by its arithmetic.
+
+use itertools::Itertools;
+
+use super::records::Rows;
+use crate::options::DecimalMark;
+use crate::read::notation::Amount;
+
+/// Whether the last of the rows has a label such as `Total` or `Alder Total`, and after it nothing but amounts.
+///
+/// This is asked of every row of every file, so the usual answer takes only a glance at one field.
+#[inline]
+pub fn is_labelled(rows: Rows) -> bool {
+    let mut cells = rows.last_cells().enumerate().filter(|(_, cell)| !cell.is_empty());
+    let Some((field, label)) = cells.next() else { return false };
+    if label[0].is_ascii_digit() && label[label.len() - 1].is_ascii_digit() {
+        return false;
+    }
+    let Some(group) = beside_total_word(label) else { return false };
+    // A subtotal repeats the name of its group, which `Total Quality Freight` does not.
+    let is_label = [&b""[..], b"grand", b"sub", b"general", "général".as_bytes()]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(group))
+        || rows.len() > 1 && rows.cell(rows.len() - 2, field).as_bytes() == group;
+    let others = || {
+        (field + 1..rows.fields).map(|it| rows.cell(rows.len() - 1, it)).filter(|it| !["", "-"].contains(it))
+    };
+    let is_amount = |cell| MARKS.iter().any(|&mark| amount(cell, mark).is_some());
+    is_label && others().next().is_some() && others().all(is_amount)
+}
+
+/// Whether the last of the rows has the sums of the others. `are_all` is false if earlier rows are no longer at hand.
+pub fn adds_up(rows: Rows, are_all: bool) -> bool {
+    let Some(last @ 2..) = rows.len().checked_sub(1) else { return false };
+    let cell = |field| rows.cell(last, field);
+    let has_label = (0..rows.fields).any(|field| beside_total_word(cell(field).as_bytes()).is_some());
+    let lacks_key = cell(0).is_empty() && (0..last).all(|row| !rows.cell(row, 0).is_empty());
+    let stands_out = has_label || lacks_key;
+    MARKS.into_iter().any(|mark| {
+        if !stands_out && (!are_all || crate::survey::is_number_or_date(cell(0))) {
+            return false;
+        }
+        let totals =
+            (0..rows.fields).filter_map(|field| Some((field, amount(cell(field), mark)?))).collect_vec();
+        // How many amounts make up the total, if they do.
+        let terms = |&(field, total): &(usize, f64)| {
+            let terms =
+                (0..last).filter_map(|row| amount(rows.cell(row, field), mark)).filter(|it| *it != 0.0);
+            // This spares nearly every ordinary file a pass over all its rows.
+            let nearest = terms.clone().rev().take(NEAREST_TERMS).collect_vec();
+            if !stands_out && nearest.iter().all(|it| *it > 0.0) && nearest.iter().sum::<f64>() > 2.0 * total
+            {
+                return None;
+            }
+            let (count, sum) = terms.fold((0, 0.0), |(count, sum), term| (count + 1, sum + term));
+            let fits = if are_all { (total / sum - 1.0).abs() < 1e-9 } else { total / sum >= 1.0 };
+            (fits && count >= 2).then_some(count)
+        };
+        match stands_out {
+            true => totals.iter().any(|it| terms(it).is_some()),
+            // A few small numbers add up by chance, as 1, 2 and 3 do.
+            false => totals.iter().map(terms).sum::<Option<usize>>().is_some_and(|terms| {
+                last >= 3 && (terms >= 6 || totals.iter().any(|(_, total)| total.abs() > 100.0))
+            }),
+        }
+    })
+}
+
+const NEAREST_TERMS: usize = 200;
+const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
+
+fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {
+    Amount::parse(cell, mark)?.plain(None).parse().ok()
+}
+
+/// The rest of a label whose first or last word means a total.
+fn beside_total_word(label: &[u8]) -> Option<&[u8]> {
+    let label = label.trim_ascii();
+    let label = label.strip_suffix(b":").unwrap_or(label);
+    let Some(first) = label.iter().position(|&byte| byte == b' ') else {
+        return is_total_word(label).then_some(b"");
+    };
+    if is_total_word(&label[..first]) {
+        return Some(label[first..].trim_ascii());
+    }
+    let last = label.iter().rposition(|&byte| byte == b' ')?;
+    is_total_word(&label[last + 1..]).then(|| label[..last].trim_ascii())
+}
+
+fn is_total_word(word: &[u8]) -> bool {
+    const WORDS: [&str; 22] = [
+        "total",
+        "totals",
+        "subtotal",
+        "sub-total",
+        "sum",
+        "summe",
+        "gesamt",
+        "gesamtsumme",
+        "gesamtergebnis",
+        "zwischensumme",
+        "totaal",
+        "totale",
+        "totalt",
+        "totaux",
+        "summa",
+        "razem",
+        "Итого",
+        "Всего",
+        "合计",
+        "总计",
+        "合計",
+        "합계",
+    ];
+    WORDS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(word))
+}

@@ -1,0 +1,26 @@
+# Files as people save them were misread by loads that succeeded
+
+**The problem.** The loader knew only ISO dates and bare numbers, and took every line of CSV for a row. `9/28/2026` and `1,200.75` became
+text, which then sorted by its letters. A title became the header, a row of totals doubled every sum, and `12.500` kg beside decimal commas became 12.5.
+
+**The design.** The survey settles a notation for each column (decimal separator, currency, order of dates), and it travels with the column, so a worker
+reads a file as the command would. A value is parsed in its plain spelling first, and is respelled only if that fails. What could mean two things is refused, with a flag.
+
+**Options that were weighed.**
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| `03/04/2026` with nothing else to go by | Refuse | A default order, as DuckDB has, is wrong for half the world. Choosing for each value mixes both in one column. |
+| `1.200` with nothing else to go by | A fraction, but refused in a file with semicolons | Refusing it everywhere refuses clean files. |
+| `1,2` outside a file with semicolons | Refuse | It is as often a list, and taking it for proof would turn `1.250` in the next column into 1250. |
+| Totals | Refuse | Dropping them unasked loses the rows of a company named Total. |
+| Finding totals in the middle of a file | By their label | By arithmetic the result would depend on where batches end, and every number would be parsed on the one thread that cuts rows. |
+| Rows of bare delimiters | Skip if some column has no other NULL, else refuse | A database writes a row of NULLs the same way. |
+| Spaces around one text | Keep, but refuse a label that occurs both ways | TPC-H's comments have such spaces, so trimming changes clean data and refusing rejects it. |
+| `\"` and spaces before a quote | Rewrite the bytes to RFC 4180, for such files only | csv-core's own escape drops the backslash of `C:\temp`. |
+| Month names and times | A few regular expressions | A list of strptime formats must be tried one by one for each value, and cannot say which orders fit. |
+
+**What cannot be told.** Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
+`950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
+
+**Tests.** crates/lake/tests/files/as_saved.rs and tests/defects/test_files_as_saved.py.
