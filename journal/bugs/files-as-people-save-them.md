@@ -20,6 +20,16 @@ reads a file as the command would. A value is parsed in its plain spelling first
 | `\"` and spaces before a quote | Rewrite the bytes to RFC 4180, for such files only | csv-core's own escape drops the backslash of `C:\temp`. |
 | Month names and times | A few regular expressions | A list of strptime formats must be tried one by one for each value, and cannot say which orders fit. |
 
+**What it costs clean CSV.** Milliseconds to read a file, with the reader alone at full optimisation, in four alternating runs on three cores of a busy machine.
+
+| File | Before | After |
+|---|---|---|
+| 8 million rows of 3 columns, with text first | 793, 1015, 962, 902 | 957, 560, 873, 778 |
+| 3 million rows of 7 columns | 975, 535, 436, 490 | 808, 680, 484, 447 |
+
+The survey takes about 10 to 30 ms more for a file. The first version read the narrow file about 40% slower, because it compared each row's first field with every word for a
+total, on the thread that cuts rows. A table of the words' first and last two bytes rules most rows out, and a row with no quoted field is no longer searched for quotes. The two were measured only together.
+
 **What cannot be told.** Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
 `950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
 

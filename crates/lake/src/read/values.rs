@@ -192,6 +192,7 @@ impl PrimitiveReader<'_> {
 }
 
 /// pandas writes `12.0` in a column of whole numbers that has a NULL. Three zeros may be thousands, and are not dropped.
+#[inline]
 fn integer<T: std::str::FromStr>(value: &str) -> Option<T> {
     value
         .parse()

@@ -8,6 +8,50 @@ use super::records::Rows;
 use crate::options::DecimalMark;
 use crate::read::notation::Amount;
 
+const WORDS: [&str; 22] = [
+    "total",
+    "totals",
+    "subtotal",
+    "sub-total",
+    "sum",
+    "summe",
+    "gesamt",
+    "gesamtsumme",
+    "gesamtergebnis",
+    "zwischensumme",
+    "totaal",
+    "totale",
+    "totalt",
+    "totaux",
+    "summa",
+    "razem",
+    "Итого",
+    "Всего",
+    "合计",
+    "总计",
+    "合計",
+    "합계",
+];
+const NEAREST_TERMS: usize = 200;
+const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
+
+/// By [`pair`] of bytes: whether one of the words starts so, and whether one ends so.
+static EDGES: [(bool, bool); 1 << 10] = {
+    let (mut edges, mut at) = ([(false, false); 1 << 10], 0);
+    while at < WORDS.len() {
+        let word = WORDS[at].as_bytes();
+        edges[pair(word[0], word[1])].0 = true;
+        edges[pair(word[word.len() - 2], word[word.len() - 1])].1 = true;
+        at += 1;
+    }
+    edges
+};
+
+/// A hash of two bytes that ignores the case of ASCII letters.
+const fn pair(first: u8, second: u8) -> usize {
+    (first as usize % 32) * 32 + second as usize % 32
+}
+
 /// Whether the last of the rows has a label such as `Total` or `Alder Total`, and after it nothing but amounts.
 ///
 /// This is asked of every row of every file, so the usual answer takes only a glance at one field.
@@ -15,7 +59,9 @@ use crate::read::notation::Amount;
 pub fn is_labelled(rows: Rows) -> bool {
     let mut cells = rows.last_cells().enumerate().filter(|(_, cell)| !cell.is_empty());
     let Some((field, label)) = cells.next() else { return false };
-    if label[0].is_ascii_digit() && label[label.len() - 1].is_ascii_digit() {
+    let label = bare(label);
+    let (&[a, b, ..], &[.., y, z]) = (label, label) else { return false };
+    if !(EDGES[pair(a, b)].0 || EDGES[pair(y, z)].1) {
         return false;
     }
     let Some(group) = beside_total_word(label) else { return false };
@@ -68,17 +114,19 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
     })
 }
 
-const NEAREST_TERMS: usize = 200;
-const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
-
 fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {
     Amount::parse(cell, mark)?.plain(None).parse().ok()
 }
 
+#[inline]
+fn bare(label: &[u8]) -> &[u8] {
+    let label = label.trim_ascii();
+    label.strip_suffix(b":").map_or(label, <[u8]>::trim_ascii)
+}
+
 /// The rest of a label whose first or last word means a total.
 fn beside_total_word(label: &[u8]) -> Option<&[u8]> {
-    let label = label.trim_ascii();
-    let label = label.strip_suffix(b":").unwrap_or(label);
+    let label = bare(label);
     let Some(first) = label.iter().position(|&byte| byte == b' ') else {
         return is_total_word(label).then_some(b"");
     };
@@ -90,29 +138,5 @@ fn beside_total_word(label: &[u8]) -> Option<&[u8]> {
 }
 
 fn is_total_word(word: &[u8]) -> bool {
-    const WORDS: [&str; 22] = [
-        "total",
-        "totals",
-        "subtotal",
-        "sub-total",
-        "sum",
-        "summe",
-        "gesamt",
-        "gesamtsumme",
-        "gesamtergebnis",
-        "zwischensumme",
-        "totaal",
-        "totale",
-        "totalt",
-        "totaux",
-        "summa",
-        "razem",
-        "Итого",
-        "Всего",
-        "合计",
-        "总计",
-        "合計",
-        "합계",
-    ];
     WORDS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(word))
 }

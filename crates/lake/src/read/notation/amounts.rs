@@ -34,6 +34,13 @@ impl Amount {
         {
             return None;
         }
+        // Nor is a code such as `REF-12` worth comparing with each currency.
+        if value.starts_with(|it: char| it.is_ascii_alphabetic())
+            && value.is_ascii()
+            && !value.contains([' ', '$'])
+        {
+            return None;
+        }
         let value = in_half_width(value);
         let (mut rest, mut sign, mut unit) = (value.trim(), "", "");
         // The sign may be inside the unit or outside it, as in `$(5)` and `-$5`.

@@ -63,7 +63,8 @@ pub struct WrittenDate {
 
 impl WrittenDate {
     pub fn parse(value: &str) -> Option<Self> {
-        if value.len() > 80 || value.bytes().filter(u8::is_ascii_digit).count() < 3 {
+        let mut numbers = value.as_bytes().split(|byte| !byte.is_ascii_digit()).filter(|it| !it.is_empty());
+        if value.len() > 80 || numbers.nth(1).is_none() {
             return None;
         }
         let found = PATTERNS.iter().find(|pattern| pattern.is_match(value))?.captures(value)?;

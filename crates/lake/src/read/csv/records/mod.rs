@@ -239,7 +239,10 @@ impl RecordReader {
             let (is_end, input) = if unread.is_empty() { (true, &b"\n"[..]) } else { (false, unread) };
             let (outcome, read, bytes, ends) =
                 self.cutter.read_record(input, &mut self.cut_text, &mut self.cut_ends);
-            self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
+            // A whole row that lost only its delimiters and its end had no quoted field.
+            if row_bytes > 0 || outcome != ReadRecordResult::Record || read != bytes + ends {
+                self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
+            }
             self.text.extend_from_slice(&self.cut_text[..bytes]);
             self.bounds.extend(self.cut_ends[..ends].iter().map(|end| start + end));
             self.consume(if is_end { 0 } else { read });
