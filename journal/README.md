@@ -30,6 +30,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 
 - [Segments are not Parquet](segment-format.md)
 - [Decoding less](decoding-less.md)
+- [One format for column ids, side files and masks](one-new-format.md)
 - [Reading from disks](reading-from-disks.md)
 - [Compaction](compaction.md)
 - [Removing files safely](removing-files-safely.md)
