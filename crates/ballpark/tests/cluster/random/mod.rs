@@ -16,8 +16,8 @@ mod projections;
 mod query;
 
 use std::cell::RefCell;
-use std::env;
 use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ballpark_referee::{DuckDbError, Oracle, Table, Update};
@@ -29,6 +29,8 @@ use self::changing::Changes;
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
 
+/// A world asks one query at a time, and so keeps little more than one core busy.
+const WORLDS_AT_ONCE: usize = 4;
 const FLAT_QUERIES: usize = 200;
 const NESTED_QUERIES: usize = 60;
 const COMPOSED_QUERIES: usize = 150;
@@ -77,6 +79,16 @@ struct Tally {
     unjudged: usize,
 }
 
+impl Tally {
+    fn add(&mut self, Self { equal, estimated, projected, failed, unjudged }: Self) {
+        self.equal += equal;
+        self.estimated += estimated;
+        self.projected += projected;
+        self.failed += failed;
+        self.unjudged += unjudged;
+    }
+}
+
 #[test]
 fn random_queries_equal_duckdb() -> Result<()> {
     explore_all("0..4", |seed, tally| explore(seed, false, tally)).map(drop)
@@ -98,9 +110,20 @@ fn explore_all(usual_worlds: &str, explore: fn(u64, &mut Tally) -> Result<()>) -
     let worlds = env::var("WORLDS").unwrap_or(usual_worlds.into());
     let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
     let mut tally = Tally::default();
-    for seed in first.parse()?..end.parse()? {
-        explore(seed, &mut tally).with_context(|| format!("in world {seed}"))?;
-        println!("after world {seed}: {tally:?}");
+    for seeds in Vec::from_iter(first.parse()?..end.parse()?).chunks(WORLDS_AT_ONCE) {
+        let worlds = thread::scope(|scope| {
+            let threads = Vec::from_iter(seeds.iter().map(|&seed| {
+                scope.spawn(move || {
+                    let mut world = Tally::default();
+                    explore(seed, &mut world).map(|()| world)
+                })
+            }));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("a world panicked")))
+        });
+        for (seed, world) in seeds.iter().zip(worlds) {
+            tally.add(world.with_context(|| format!("in world {seed}"))?);
+            println!("after world {seed}: {tally:?}");
+        }
     }
     ensure!(tally.failed == 0 && tally.unjudged <= tally.equal / 1000, "{tally:?}");
     Ok(tally)
