@@ -4,21 +4,33 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(HOME)/.cargo/bin
 
 # The same flags everywhere: any other choice of packages or profile would compile DataFusion again.
 CARGO_FLAGS := --release --workspace --locked
+PYTHON := .tools/venv/bin/python
+# In a step that `make test` has confined to some of the cores, this counts only those.
 CORES := $(shell nproc)
+IS_LARGE := $(shell [ $(CORES) -lt 16 ] || echo yes)
+GIBIBYTES = $(shell awk '/^MemTotal/ { print int($$2 / 1048576) }' /proc/meminfo)
+# $(call runners,CORES_ALLOW,GIB_EACH): as many runners as both the cores and the memory allow, and at least one.
+runners = $(shell n=$$(($(1))) m=$$(($(GIBIBYTES) / $(2))); n=$$((n < m ? n : m)); echo $$((n > 1 ? n : 1)))
 # Most tests start a whole cluster.
-TEST_THREADS ?= $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
-APART_THREADS ?= $(shell echo $$(($(CORES) < 10 ? 1 : $(CORES) / 5)))
-DEFECTS := .tools/venv/bin/python -m pytest --quiet --dist worksteal tests/defects
-# A large machine runs independent steps side by side.
-AT_ONCE := --no-print-directory $(shell [ $(CORES) -lt 16 ] || echo --jobs --output-sync)
+TEST_THREADS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / 3)))
+# Without a folder of its own, a run of pytest that ends deletes the files of any that runs beside it.
+PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m pytest --quiet --durations 5 --basetemp "$$scratch"
+# A large machine runs independent steps side by side, and gives a third of its cores to `test-defects` meanwhile.
+AT_ONCE := --no-print-directory $(if $(IS_LARGE),--jobs --output-sync)
+on_cores = $(if $(IS_LARGE),taskset -c $(shell $(PYTHON) -c 'import os; print(*sorted(os.sched_getaffinity(0))[$(1)], sep=",")'))
+timed-test-defects: CONFINED = $(call on_cores,:$(CORES) // 3)
+timed-test-long timed-test-short timed-test-clients timed-test-judge: CONFINED = $(call on_cores,$(CORES) // 3:)
+# The build is the critical path, and leaves most cores idle in its second half.
+timed-lint-rust: CONFINED = nice -n 19
+TIMES := target/test-times
 CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast -- --test-threads $(TEST_THREADS)
 # These take minutes each. Left to their place in the alphabet, they would start late and end alone.
 LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients test-defects test-faults
-.PHONY: test-superset test-monitoring bare-machine bare-wheel
+.PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
+.PHONY: python-tools test-steps test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
 build:
@@ -30,8 +42,11 @@ wheel:
 	@scripts/install-tools build wheel
 	.tools/wheel/bin/maturin build --release
 
-tools:
-	@scripts/install-tools build test python
+tools: python-tools
+	@scripts/install-tools build test
+
+python-tools:
+	@scripts/install-tools python
 
 lint: lint-rust lint-python
 
@@ -41,16 +56,25 @@ lint-rust:
 	cargo fmt --all --check
 	cargo clippy --workspace --locked --all-targets -- --deny warnings
 
-lint-python: tools
+lint-python: python-tools
 	scripts/lint-python
 
-# The tests of defects and of faults judge time limits, so they have the machine to themselves.
 test:
-	@scripts/install-tools build lint test
+	@scripts/install-tools build lint
 	@echo "Building, and then testing. Steps that run side by side show their output when they end."
-	@$(MAKE) $(AT_ONCE) lint tools build-tests
-	@$(MAKE) $(AT_ONCE) --keep-going test-long test-short test-clients
-	@$(MAKE) --no-print-directory --keep-going test-defects test-faults
+	@mkdir -p target && rm -f $(TIMES)
+	@$(MAKE) --no-print-directory timed-test-steps; status=$$?; echo; cat $(TIMES); exit $$status
+
+# `test-faults` and `test-apart` judge time limits, so each has the machine to itself. A step that fails stops no later test.
+test-steps:
+	@$(MAKE) $(AT_ONCE) timed-tools timed-lint-rust timed-build-tests
+	@$(MAKE) --no-print-directory --keep-going timed-lint-python timed-test-faults timed-test-apart; alone=$$?; \
+	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,long short clients judge defects) && exit $$alone
+
+timed-%:
+	@began=$$(date +%s); $(CONFINED) $(MAKE) --no-print-directory $*; status=$$?; \
+	printf '%-14s %4d s %s\n' $* $$(($$(date +%s) - began)) "$$([ $$status = 0 ] || echo FAILED)" | tee -a $(TIMES); \
+	exit $$status
 
 # The steps of `make test`. Each expects those before it.
 build-tests:
@@ -63,15 +87,22 @@ test-short:
 	$(CARGO_TEST) $(LONG_TESTS:%=--skip %)
 
 test-clients:
-	.tools/venv/bin/python -m pytest --quiet tests/clients
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 7,8) --dist loadfile tests/clients
 
+# These wait for half of their time, so there are more runners than cores.
 test-defects:
-	$(DEFECTS) --numprocesses $(TEST_THREADS) -m "not apart"
-	$(DEFECTS) --numprocesses $(APART_THREADS) -m apart
+	$(PYTEST) --numprocesses $(call runners,$(CORES) * 3 / 2,2) --dist worksteal tests/defects -m "not apart"
+
+# Each runner keeps to two cores of its own.
+test-apart:
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m apart
 
 test-faults:
-	.tools/venv/bin/python tests/faults/run.py --short
-	.tools/venv/bin/python -m pytest --quiet --numprocesses $(TEST_THREADS) tests/faults
+	$(PYTHON) tests/faults/run.py --short
+
+# It plants lies in the records that `test-faults` leaves.
+test-judge:
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 7,4) tests/faults
 
 # Clients that are too large or slow for `make test`.
 test-superset test-monitoring: test-%: build tools

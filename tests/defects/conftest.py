@@ -1,9 +1,22 @@
 import os
 import shutil
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from harness import Cluster
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Deals the tests of longest.txt to the head of each runner's share, so that none of them starts late and ends alone."""
+    names = Path(__file__).with_name("longest.txt").read_text().split()
+    longest = sorted((item for item in items if item.originalname in names), key=lambda item: names.index(item.originalname))
+    total, runners = len(items), int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    items[:] = [item for item in items if item.originalname not in names]
+    for runner in range(runners):
+        head = runner * total // runners
+        items[head:head] = longest[runner::runners]
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -310,6 +310,7 @@ def test_R01_a_token_of_a_snapshot_that_no_mirror_had_is_refused_once_its_number
         cluster.last(sql, resume=shown["resume"])
 
 
+@pytest.mark.apart
 def test_K02_a_snapshot_is_on_two_hosts_before_a_query_shows_its_number(up):
     """Compaction's entries are acknowledged to nobody. If one were shown and then lost, a load would get its number."""
     cluster = up("--workers 3 --layout fixed")
@@ -855,6 +856,7 @@ def test_a_snapshot_that_was_shown_while_the_witnesses_were_down_keeps_its_numbe
     assert cluster.last(sql)["snapshot"] > shown
 
 
+@pytest.mark.apart
 def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
     cluster = up("--workers 2 --catalog etcd")
     cluster.load("t", ids(0, 1000))
@@ -871,6 +873,7 @@ def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
 
 @pytest.mark.apart
 @pytest.mark.parametrize("dead, paused", [(WORKERS[:2], []), (WORKERS[:1], WORKERS[1:])], ids=["too_few", "witnesses"])
+@pytest.mark.apart
 def test_a_coordinator_that_has_lapsed_has_a_first_line_or_a_refusal_in_time(up, dead, paused):
     """With one worker dead it makes up for the lapse in a second, and by then the witnesses of a new snapshot are paused.
     A busy machine only adds to the wait, so the shortest of a few is judged."""
@@ -934,6 +937,7 @@ def test_a_coordinator_whose_workers_are_of_another_release_names_the_protocol(u
     assert "another release" in cluster.log("coordinator-0")
 
 
+@pytest.mark.apart
 def test_H25_members_that_answer_and_have_no_leader_do_not_keep_a_client_in_silence(cut, up):  # noqa: F811
     cluster = up("--workers 2 --catalog etcd")
     cluster.load("t", ids(0, 1000))

@@ -612,6 +612,7 @@ def test_a_parameter_that_drivers_send_is_read(up, condition, value):
     ],
     ids=["computed", "aggregated", "greatest", "summed"],
 )
+@pytest.mark.apart
 def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, key, rows):
     """By k, the left join drops it. By j, the inner join does. In the right order, each takes under a second."""
     cluster = up("--workers 2 --layout fixed")
