@@ -397,8 +397,7 @@ def test_a_span_and_a_time_of_day_may_be_parameters_and_a_uuid_is_not_guessed_at
             asked = db.execute(f"SELECT a + {mark}, b - a >= {mark} FROM t", [span, span])
             assert asked.fetchall() == [(noon + span, datetime.timedelta(hours=25) >= span)]
         for test, value in [(f"<> {mark}", key), (f"<> ALL({mark})", [key])]:
-            with pytest.raises(psycopg.errors.FeatureNotSupported, match="pass it as one"):
-                db.execute(f"DELETE FROM t WHERE id {test}", [value])
+            assert db.execute(f"DELETE FROM t WHERE id {test}", [value]).rowcount == 0
         for test, value in [("id", str(key).upper()), ("a::TIME", noon.time())]:
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {test} = {mark}", [value]).fetchall() == [(1,)]
 

@@ -709,7 +709,6 @@ def test_a_shuffled_join_in_small_steps_costs_little_more_than_at_once(up):
     expect(in_steps < 5 * at_once, (at_once, in_steps))
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_time_as_jdbc_sets_it_finds_the_time_that_was_loaded(up):
     cluster = up("--workers 1")
     cluster.load("t", "SELECT TIME '12:30:00' AS at")

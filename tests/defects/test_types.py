@@ -51,7 +51,9 @@ def test_a_date_may_be_written_as_jdbc_does(up):
         for condition in ["day = %s", "began = %s", "note = %s", "day IN (%s, '2020-01-01')", "day = CAST(%s AS DATE)"]:
             assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [day]).fetchall() == [(1,)], condition
         assert db.execute("SELECT MAX(x)::VARCHAR FROM (VALUES (DATE '2020-01-01'), (%s)) v(x)", [day]).fetchall() == [("2026-04-01",)]
-        assert db.execute("SELECT COUNT(*) FROM t WHERE day = %s", ["2026-04-01 23:00:00-05"]).fetchall() == [(1,)]
+        assert db.execute("SELECT COUNT(*) FROM t WHERE day = %s::DATE", ["2026-04-01 23:00:00-05"]).fetchall() == [(1,)]
+        with pytest.raises(psycopg.Error, match="time of day"):
+            db.execute("SELECT COUNT(*) FROM t WHERE day = %s", ["2026-04-01 23:00:00-05"])
         with pytest.raises(psycopg.Error, match="TIMESTAMPTZ"):
             db.execute("SELECT COUNT(*) FROM t WHERE began = %s", ["2026-04-01 00:00:00-05"])
 

@@ -27,7 +27,7 @@ def two_parts(cluster):
     return cluster.folder / "source", "--checkpoint-every", 1
 
 
-@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 0"]])
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 0", "--allow-outside-range"]])
 def test_D01_staged_rows_that_lost_a_copy_get_another_before_they_are_acknowledged(up, flags):
     cluster = up("--workers 3 --copies 2")
     cluster.load("t", ids(0, 0), "--shard-key id")
@@ -107,7 +107,7 @@ def test_D04_a_file_that_two_loads_brought_is_forgotten_only_when_both_are_undon
     assert count(cluster) == 10
 
 
-@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10"]])
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10", "--allow-outside-range"]])
 def test_D07_only_the_run_after_an_interruption_is_taken_for_a_repeat(up, flags):
     cluster = up("--workers 2")
     command = ("load", "t", *two_parts(cluster), *flags)
@@ -141,7 +141,7 @@ def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(u
     assert tables(cluster) == {"t": 300_005}
 
 
-@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10"]])
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10", "--allow-outside-range"]])
 @pytest.mark.parametrize("since", ["written again", "merged", "merged with more"])
 def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_count_twice(up, since, flags):
     cluster = up("--workers 2")
@@ -159,7 +159,7 @@ def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_co
     assert "have other rows" in again.stderr if since == "merged with more" else again.returncode == 0
 
 
-@pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2"], "/publish")])
+@pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2", "--allow-outside-range"], "/publish")])
 def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 5))
@@ -251,7 +251,7 @@ def test_a_load_can_be_undone_after_another_loads_rows_were_given_random_values(
 
 def test_no_undo_brings_back_rows_that_have_missed_random_values(up):
     cluster = merged(up)
-    cluster.load("t", ids(500, 510), "--replace-where id<10 --load-id wrong")
+    cluster.load("t", ids(500, 510), "--replace-where id<10 --allow-outside-range --load-id wrong")
     cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id < 50")
     assert "random()" in cluster.run("undo", "t", "wrong", check=False).stderr
 
@@ -271,7 +271,8 @@ def test_two_replacements_of_the_same_rows_are_undone_oldest_first(up):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 100))
     for n in (1, 2):
-        cluster.run("load", "t", parquet(cluster, f"{n}.parquet", ids(n * 100, n * 100 + 5)), "--replace-where", "id < 50", "--load-id", n)
+        file = parquet(cluster, f"{n}.parquet", ids(n * 100, n * 100 + 5))
+        cluster.run("load", "t", file, "--replace-where", "id < 50", "--allow-outside-range", "--load-id", n)
     for n in (1, 2):
         cluster.run("undo", "t", n)
     cluster.check("SELECT * FROM t")
@@ -315,7 +316,7 @@ def test_D22_a_table_is_as_if_its_undone_loads_had_never_been(up, seed):
             steps = [it for it in steps if undo.returncode or it[0] != load]
         elif kind in ("load", "replace"):
             select = f"SELECT range AS id, 0::BIGINT AS n FROM range({step * 100}, {step * 100 + 10})"
-            cluster.load("t", select, f"--load-id {step}" + f" --replace-where id={hit[0]}" * (kind == "replace"))
+            cluster.load("t", select, f"--load-id {step}" + f" --replace-where id={hit[0]} --allow-outside-range" * (kind == "replace"))
             steps.append((step, hit * (kind == "replace"), True))
             time.sleep(0.3)  # So that some are compacted.
         else:

@@ -23,7 +23,7 @@ pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;
 pub use exact::{ExactLimits, Room, execute_here, trusted_rules};
-pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
+pub use load::{Import, LoadRequest, Loaded, OUTSIDE_RANGE, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, State, Unread, Update};

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_error::{Error, Result};
+use ballpark_storage::LogicalType;
 use serde::{Deserialize, Serialize};
 
 use crate::UNFORESEEN;
 use crate::reading::find;
 
+use crate::read::nested::{UUID, logical_type};
+
 /// Stands for JSON among the types that a user names. It is stored as text, but a string keeps its quotes.
 const JSON: DataType = DataType::LargeUtf8;
+/// Stands for TIME there, as [`UUID`] does for its namesake.
+const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 
 /// The name of a file's column, and how much of that is the name of its outermost field.
 pub(crate) type Source<'a> = (&'a String, usize);
@@ -218,7 +223,12 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
-        self.named_type(target).map(|named| if *named == JSON { &DataType::Utf8View } else { named })
+        self.named_type(target)
+            .map(|named| if [JSON, TIME, UUID].contains(named) { &DataType::Utf8View } else { named })
+    }
+
+    pub(crate) fn logical_type_of(&self, target: &str) -> Option<LogicalType> {
+        self.named_type(target).and_then(logical_type)
     }
 
     pub(crate) fn is_named_json(&self, target: &str) -> bool {
@@ -253,8 +263,14 @@ fn pair(text: &str) -> Result<(String, String)> {
 
 fn typed(text: &str) -> Result<(String, DataType)> {
     let (name, sql_type) = pair(text)?;
-    let is_json = sql_type.eq_ignore_ascii_case("json");
-    Ok((name, if is_json { JSON } else { ballpark_plan::stored_type_named(&sql_type)? }))
+    let column = ballpark_plan::column_of_type(&sql_type)?;
+    let named = match LogicalType::of(&column) {
+        Some(LogicalType::Json) => JSON,
+        Some(LogicalType::Time) => TIME,
+        Some(LogicalType::Uuid) => UUID,
+        _ => column.data_type().clone(),
+    };
+    Ok((name, named))
 }
 
 fn encoding(label: &str) -> Result<String> {

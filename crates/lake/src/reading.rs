@@ -8,6 +8,7 @@ use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_error::{Error, Result};
 use ballpark_sql::Scalar;
+use ballpark_storage::{LogicalType, canonicalize, stored_field};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +33,18 @@ pub struct Reading {
 pub(crate) struct Column {
     pub name: String,
     pub data_type: DataType,
+    pub logical_type: Option<LogicalType>,
     pub origin: Origin,
     /// Texts that mean NULL.
     pub nulls: Vec<String>,
     #[serde(default)]
     pub notation: Notation,
+}
+
+impl Column {
+    pub fn field(&self) -> Field {
+        stored_field(&self.name, self.data_type.clone(), self.logical_type)
+    }
 }
 
 /// Where a column's type comes from, which decides how much a value may lose on its way there.
@@ -170,9 +178,12 @@ impl Assembly {
         }
         let mut columns: Vec<Option<ArrayRef>> = vec![None; self.reading.columns.len()];
         found.into_iter().for_each(|(at, values)| columns[at] = Some(values));
-        let columns = (columns.into_iter().zip(&self.reading.columns))
-            .map(|(values, column)| values.unwrap_or_else(|| new_null_array(&column.data_type, rows)))
-            .collect_vec();
+        let complete = |(values, column): (Option<ArrayRef>, &Column)| match values {
+            Some(values) => canonicalize(values, column.logical_type)
+                .map_err(|error| error.during(format_args!("column {:?}", column.name))),
+            None => Ok(new_null_array(&column.data_type, rows)),
+        };
+        let columns: Vec<_> = columns.into_iter().zip(&self.reading.columns).map(complete).try_collect()?;
         let stored = columns[..self.schema.fields().len()].to_vec();
         let batch = RecordBatch::try_new(self.schema.clone(), stored)?;
         let Some(filter) = &self.filter else { return Ok(batch) };
@@ -194,6 +205,6 @@ pub(crate) fn find<'a>(names: impl Iterator<Item = &'a String> + Clone, name: &s
 }
 
 fn schema_of(columns: &[Column]) -> SchemaRef {
-    let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
+    let fields = columns.iter().map(Column::field);
     Arc::new(Schema::new(fields.collect_vec()))
 }

@@ -23,7 +23,7 @@ pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use statements::{
-    Avoided, check_limits, condition, plan, plan_avoiding, plan_cautiously, plan_exactly, plan_exactly_at,
-    spelled, stored_type_named, wishes, with_units,
+    Avoided, check_limits, column_of_type, condition, plan, plan_avoiding, plan_cautiously, plan_exactly,
+    plan_exactly_at, spelled, wishes, with_units,
 };
 pub use write::{CorrectionPlan, Rewrite, Write};

@@ -136,7 +136,7 @@ impl TableStatus {
         let name_of = |column| table.schema.field(column).name().clone();
         let columns = table.schema.fields().iter().map(|field| ColumnStatus {
             name: field.name().clone(),
-            sql_type: ballpark_sql::type_name(field.data_type()),
+            sql_type: ballpark_sql::column_type_name(field),
         });
         let mut status = Self {
             name: table.name.clone(),

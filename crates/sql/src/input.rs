@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_catalog::Table;
 use ballpark_error::Result;
-use ballpark_storage::without_hugeints;
+use ballpark_storage::without_logical_types;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource};
@@ -65,7 +65,7 @@ impl Reference {
 
 impl TableSource for Reference {
     fn schema(&self) -> SchemaRef {
-        without_hugeints(&self.table.schema)
+        without_logical_types(&self.table.schema)
     }
 
     fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Planned<Vec<TableProviderFilterPushDown>> {

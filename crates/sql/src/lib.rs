@@ -58,13 +58,14 @@ pub use dialect::{Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, in_st
 pub use guards::{in_turn, with_guards};
 pub use input::{Edition, Input, Reference, largest_table};
 pub use limits::{STACK_BYTES, afford_tokens};
-pub use names::{name_in_sql, normalize, quoted, table_name, type_name};
+pub use names::{column_type_name, name_in_sql, normalize, quoted, table_name, type_name};
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
 pub use once::Once;
 pub use order::Outline;
 pub use parse::{as_written, make_printable};
-pub use query::{Typed, hugeints};
+pub use query::{Typed, logical_types};
 pub use repeats::repeats_as;
 pub use scalar::{Scalar, widen};
 pub use substitute::{constants, substitute};
+pub use unsupported::require_unrounded_constants;
 pub use views::{changed_views, may_name, names_in, require_writable};

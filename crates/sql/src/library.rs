@@ -27,10 +27,19 @@ use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
 use super::{Reference, capitals};
-use crate::dialect::{self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Mended, Spelling, TimeInZone};
+use crate::dialect::{
+    self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Lossless, Mended, Spelling, TimeInZone,
+};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
-    let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
+    let mut columns = columns.to_vec();
+    // DataFusion knows neither of these.
+    for column in
+        columns.iter_mut().filter(|it| matches!(it.data_type, ast::DataType::Uuid | ast::DataType::JSON))
+    {
+        column.data_type = ast::DataType::Text;
+    }
+    let schema = Names::new(None).planner().build_schema(columns)?;
     Ok(schema.fields().iter().map(|field| field.data_type().clone()).collect())
 }
 
@@ -68,10 +77,13 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
             Spelling::ForInstant.into(),
             Spelling::ForColumn.into(),
             TimeInZone.into(),
+            Spelling::ForTimeOfDay.into(),
+            Spelling::ForUuid.into(),
         ]
         .map(Arc::new),
     );
     scalars.push(Arc::new(Coalesce.into()));
+    scalars.extend(Lossless::ALL.map(|guard| Arc::new(guard.into())));
     scalars.extend(Mended::all().map(Arc::new));
     scalars.extend(Hyperbolic::all().map(Arc::new));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));

@@ -1,7 +1,8 @@
 //! How SQL spells the names of tables, columns and types.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use ballpark_error::{Error, Result};
+use ballpark_storage::LogicalType;
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -54,4 +55,10 @@ pub fn type_name(data_type: &DataType) -> String {
         other => return other.to_string().to_uppercase(),
     };
     name.into()
+}
+
+/// A column's type as SQL declares it. A number is shown with its digits and places.
+pub fn column_type_name(column: &Field) -> String {
+    let logical = LogicalType::of(column).filter(|_| column.data_type().is_string());
+    logical.map_or_else(|| type_name(column.data_type()), |it| it.name().into())
 }

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::Snapshot;
 use ballpark_error::Result;
+use ballpark_storage::LogicalType;
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{not_impl_err, plan_err};
@@ -111,9 +112,9 @@ impl<'a> Typed<'a> {
     }
 }
 
-/// Whether DuckDB would give each column of the answer as a HUGEINT.
-pub fn hugeints(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<bool>> {
-    Ok(dialect::hugeints(as_written(query, snapshot)?)?)
+/// The logical type that a table would need for each column of the answer.
+pub fn logical_types(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<Option<LogicalType>>> {
+    Ok(dialect::logical_types_of(as_written(query, snapshot)?)?)
 }
 
 fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {

@@ -257,10 +257,21 @@ pub fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
 /// `SUM(CAST(x AS INTEGER))` for one column. A call that names the type tells them apart, and is then dropped.
 pub fn label_cast(expr: &mut Expr, of_constants: bool) {
     if let Expr::TypedString(it) = expr
-        && is_hugeint(&it.data_type)
+        && (is_hugeint(&it.data_type) || it.data_type == DataType::Uuid)
     {
         let (value, data_type) = (Expr::Value(it.value.clone()).into(), it.data_type.clone());
         *expr = Expr::Cast { kind: CastKind::Cast, expr: value, data_type, array: false, format: None };
+    }
+    // DataFusion has no such type.
+    if let Expr::Cast {
+        kind: CastKind::Cast | CastKind::DoubleColon,
+        expr: value,
+        data_type: DataType::Uuid,
+        ..
+    } = expr
+    {
+        call_on(value, "text_for_uuid", None);
+        *expr = std::mem::replace(value, Expr::value(Value::Null));
     }
     let is_labelled = |value: &Expr| match value {
         Expr::Value(it) => of_constants && !matches!(it.value, Value::Placeholder(_)),
@@ -274,7 +285,7 @@ pub fn label_cast(expr: &mut Expr, of_constants: bool) {
     }
 }
 
-pub fn is_hugeint(of: &DataType) -> bool {
+fn is_hugeint(of: &DataType) -> bool {
     of.to_string().eq_ignore_ascii_case("hugeint")
 }
 

@@ -6,10 +6,11 @@ use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
-    JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement,
     TableFactor, TableWithJoins, WindowSpec, WindowType,
 };
 
+use super::limits::flow;
 use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
 use super::using::{Merged, joined_by, merged_by};
@@ -128,9 +129,33 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
 }
 
 /// A DECIMAL with no precision has three places, as in DuckDB. In PostgreSQL it has any number, and its drivers count on
-/// that when they write a parameter as a text. Of one expression, before those inside it are spelled out.
+/// that when they cast a parameter. Of one expression, before those inside it are spelled out.
 pub fn in_bare_decimal(expr: &Expr) -> Result<()> {
-    let Some(text) = cast_to_bare(expr).map(unnested).and_then(text_of) else { return Ok(()) };
+    cast_to_bare(expr).and_then(parameter_text).map_or(Ok(()), |text| require_bare_places(&text))
+}
+
+/// Some drivers write a parameter as a plain number. A statement that changes a table must not round that either.
+pub fn require_unrounded_constants(statement: &Statement) -> Result<()> {
+    let outcome = visit_expressions(statement, |expr| match cast_to_bare(expr).map(unnested) {
+        Some(number @ (Expr::Value(_) | Expr::UnaryOp { .. }))
+            if number.to_string().parse::<f64>().is_ok() =>
+        {
+            flow(require_bare_places(&number.to_string()))
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    outcome.break_value().map_or(Ok(()), Err)
+}
+
+/// A parameter is bound as a text in parentheses, with a cast if it has a type.
+fn parameter_text(value: &Expr) -> Option<String> {
+    match (value, unnested(value)) {
+        (Expr::Nested(_), Expr::Cast { expr: text, .. }) => text_of(text),
+        _ => text_of(value),
+    }
+}
+
+fn require_bare_places(text: &str) -> Result<()> {
     let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
     if places > BARE_PLACES || text.to_uppercase().contains("E-") { Err(lost_places()) } else { Ok(()) }
 }

@@ -17,6 +17,7 @@ mod folder;
 mod format;
 mod info;
 mod keys;
+mod logical_type;
 mod paging;
 mod position;
 mod prefetch;
@@ -35,13 +36,13 @@ pub use folder::{create_synced_folder, replace_file, replace_file_with, sync_fol
 pub use format::stored_integers;
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
+pub use logical_type::{LogicalType, canonicalize, stored_field, without_logical_types};
 pub use paging::{Reader, map_file};
 pub use position::{PartitionId, Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use prefetch::{Projected, prefetch};
 pub use rows::{KeyRuns, Rows};
 pub use schema::{
-    conform, convert, disguise_of, find_column, hugeint, is_hugeint, normalize, stored_schema, stored_type,
-    undictionary, widens, without_hugeints,
+    conform, convert, disguise_of, find_column, normalize, stored_schema, stored_type, undictionary, widens,
 };
 pub use segment::Segment;
 pub use sketch::DistinctSketch;

@@ -2,7 +2,7 @@
 //!
 //! Stored types are Boolean, Int8 to Int64, Float32, Float64, Decimal128, Date32, microsecond timestamps
 //! with no zone, and Utf8View. All are nullable. A conversion keeps every value or is refused. A timestamp
-//! with a zone keeps its instant, in UTC.
+//! with a zone keeps its instant, in UTC. A few more SQL types are stored as one of these: see [`LogicalType`].
 
 use std::sync::Arc;
 
@@ -11,29 +11,10 @@ use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit};
 use ballpark_error::{Error, Result};
 
+use crate::logical_type::{LogicalType, canonicalize, stored_field};
+
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
 pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
-
-/// In the metadata of a DECIMAL(38, 0) that SQL takes for an integer.
-const HUGEINT: &str = "ballpark.hugeint";
-
-pub fn hugeint(name: impl Into<String>) -> Field {
-    Field::new(name, DataType::Decimal128(38, 0), true)
-        .with_metadata([(HUGEINT.into(), "true".into())].into())
-}
-
-pub fn is_hugeint(field: &Field) -> bool {
-    *field.data_type() == DataType::Decimal128(38, 0) && field.metadata().contains_key(HUGEINT)
-}
-
-/// For DataFusion, which would pass the mark on to values that are computed, and compares it along with types.
-pub fn without_hugeints(table: &SchemaRef) -> SchemaRef {
-    if !table.fields().iter().any(|field| is_hugeint(field)) {
-        return table.clone();
-    }
-    let fields = table.fields().iter().map(|it| Field::new(it.name(), it.data_type().clone(), true));
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
 
 /// The schema of the table that would hold rows of `schema`.
 pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
@@ -52,7 +33,7 @@ pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
             let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
             Error::user("bad_schema", message)
         })?;
-        fields.push(if is_hugeint(field) { hugeint(name) } else { Field::new(name, data_type, true) });
+        fields.push(stored_field(name, data_type, LogicalType::of(field)));
     }
     Ok(Arc::new(Schema::new(fields)))
 }
@@ -67,6 +48,7 @@ pub fn conform(batch: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
     let sources = match_columns(batch.schema_ref(), table)?;
     let columns = table.fields().iter().zip(sources).map(|(field, source)| {
         convert(batch.column(source), field.data_type())
+            .and_then(|values| canonicalize(values, LogicalType::of(field)))
             .map_err(|error| error.during(format_args!("column {:?}", field.name())))
     });
     Ok(RecordBatch::try_new(table.clone(), columns.collect::<Result<_>>()?)?)
@@ -125,7 +107,7 @@ pub fn stored_type(data_type: &DataType) -> Option<DataType> {
         }
         Date32 | Date64 => Date32,
         Timestamp(..) => Timestamp(TimeUnit::Microsecond, None),
-        Null | Utf8 | LargeUtf8 | Utf8View => Utf8View,
+        Null | Utf8 | LargeUtf8 | Utf8View | Time32(_) | Time64(_) => Utf8View,
         Dictionary(_, values) => return stored_type(values),
         _ => return None,
     })

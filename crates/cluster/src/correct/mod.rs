@@ -173,6 +173,15 @@ impl Coordinator {
         self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
     }
 
+    /// How many rows of its table a correction would leave as they are. Nothing is changed.
+    pub(crate) async fn count_unmatched(&self, plan: &CorrectionPlan) -> Result<u64> {
+        let rewrite = plan.rewrite.as_ref().ok_or_else(|| Error::bug("a correction has no rows to match"))?;
+        let delivery = Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone());
+        let mut matches = plan.known_matches.clone();
+        self.examine(&plan.table, rewrite, &mut matches, &self.catalog.known(), &delivery).await?;
+        Ok(plan.table.segments.iter().map(|stored| stored.info.rows - matches[&stored.info.id]).sum())
+    }
+
     async fn delete_from(&self, name: &str, projection: &mut Correcting<'_>) -> Result<Deletion> {
         let snapshot = self.catalog.latest().await?;
         let stored = projection.table_in(&snapshot)?;

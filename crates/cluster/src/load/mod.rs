@@ -48,7 +48,7 @@ pub(crate) use self::delivery::{Delivery, Uncommitted};
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
 pub(crate) use self::leases::{Shares, Spooler};
-pub use self::publish::{Publish, Replacing};
+pub use self::publish::{OUTSIDE_RANGE, Publish, Replacing};
 pub use self::request::LoadRequest;
 pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;

@@ -32,7 +32,13 @@ pub struct Publish {
     pub new_files_only: bool,
     pub files_seen: Option<u64>,
     pub replacing: Option<Replacing>,
+    /// Whether rows for which the condition of `replacing` does not hold are added too. Otherwise they refuse the load.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_outside_range: bool,
 }
+
+/// The code of the error that refuses a replacement whose rows do not all meet its condition.
+pub const OUTSIDE_RANGE: &str = "outside_range";
 
 /// Rows that leave the table in the same step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +61,7 @@ impl Coordinator {
             new_files_only,
             files_seen,
             replacing,
+            allow_outside_range,
         } = request;
         let identity = digest.wrapping_add(match &replacing {
             None => 0,
@@ -79,6 +86,11 @@ impl Coordinator {
                 confirmed: Default::default(),
             };
             self.verify_staged(&publication.staging).await?;
+            if let Some(Replacing::Where(condition)) = &replacing
+                && !allow_outside_range
+            {
+                self.require_within_range(&publication, condition).await?;
+            }
             self.require_writer(Some(writer), table)?;
             match &replacing {
                 Some(replacing) => self.replace(publication, replacing).await,
@@ -130,6 +142,21 @@ impl Coordinator {
         self.correct(&plan, besides).await.map(|_| true)
     }
 
+    /// A staged row outside the range would be added beside the table's own version of it, which is not deleted.
+    async fn require_within_range(&self, publication: &Publication, condition: &str) -> Result<()> {
+        // The condition may qualify its columns by the name of the real table.
+        let staged = format!("{} AS {}", quoted(&publication.staging), quoted(&publication.table.name));
+        let outside = self.count_unmatched(&self.plan_delete_from(&staged, Some(condition)).await?).await?;
+        if outside == 0 {
+            return Ok(());
+        }
+        let message = format!(
+            "the condition {condition} does not hold for {outside} of the load's rows, so nothing was replaced; widen \
+             it, leave those rows out with --where, or add them to the table's own with --allow-outside-range"
+        );
+        Err(Error::user(OUTSIDE_RANGE, message))
+    }
+
     /// Copies that were made days ago may have rotted. This mends them, and fails if it cannot. It reads them all, so it is done
     /// once, and not at each attempt to commit.
     async fn verify_staged(&self, staging: &str) -> Result<()> {
@@ -167,10 +194,15 @@ impl Coordinator {
     }
 
     pub(crate) async fn plan_deletion(&self, table: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
+        self.plan_delete_from(&quoted(table), condition).await
+    }
+
+    /// `from` is SQL, and may have an alias.
+    async fn plan_delete_from(&self, from: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
         let condition = condition.map_or(String::new(), |condition| format!(" WHERE {condition}"));
         // Only an admin gets this far.
         let admin = Caller::new(&self.name, Role::Admin);
-        match self.plan(&format!("DELETE FROM {}{condition}", quoted(table)), &admin).await? {
+        match self.plan(&format!("DELETE FROM {from}{condition}"), &admin).await? {
             Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
             _ => Err(Error::bug("a DELETE was planned as something else")),
         }

@@ -152,10 +152,9 @@ fn renamed_from(former: &Definition, now: Definition) -> Definition {
     let mut gone = former.schema.fields().iter().filter(|field| lacks(&now, field.name()));
     let fields = now.schema.fields().iter().map(|field| {
         let old = lacks(former, field.name()).then(|| gone.next()).flatten();
+        let mut field = field.as_ref().clone();
+        field.metadata_mut().extend(old.map(|old| (FORMER_NAME.into(), old.name().clone())));
         field
-            .as_ref()
-            .clone()
-            .with_metadata(old.map(|old| (FORMER_NAME.into(), old.name().clone())).into_iter().collect())
     });
     Definition { schema: Schema::new(fields.collect::<Vec<_>>()).into(), ..now }
 }

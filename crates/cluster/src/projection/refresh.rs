@@ -242,8 +242,10 @@ impl<'a> Step<'a> {
     }
 }
 
+/// Its columns lose their logical types, since a projection joins values as they are stored.
 fn renamed(table: &Table, name: &str) -> Table {
-    let numbered = |(at, field): (usize, &Arc<Field>)| field.as_ref().clone().with_name(format!("c{at}"));
+    let numbered =
+        |(at, field): (usize, &Arc<Field>)| Field::new(format!("c{at}"), field.data_type().clone(), true);
     let schema = Schema::new(table.schema.fields().iter().enumerate().map(numbered).collect_vec());
     Table { name: name.into(), schema: schema.into(), ..table.clone() }
 }

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use ballpark_catalog::{Repeats, Stored, Summary, Table};
 use ballpark_plan::ExactPlan;
 use ballpark_sql::{Scalar, in_turn};
-use ballpark_storage::without_hugeints;
+use ballpark_storage::without_logical_types;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, TableReference};
@@ -234,7 +234,7 @@ impl Input {
 #[async_trait]
 impl TableProvider for Input {
     fn schema(&self) -> SchemaRef {
-        without_hugeints(&self.table.schema)
+        without_logical_types(&self.table.schema)
     }
 
     fn table_type(&self) -> TableType {

@@ -1,5 +1,5 @@
 //! Arrow's many types, on their way to the few that are stored. A struct becomes one column for each of its fields, named
-//! as `address.city`. Lists and maps become JSON, and times of day and UUIDs become text.
+//! as `address.city`. Lists and maps become JSON, and times of day and UUIDs become texts that keep their [`LogicalType`].
 
 use std::sync::Arc;
 
@@ -16,20 +16,21 @@ use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncod
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
-use ballpark_storage::{convert, disguise_of, stored_type, undictionary, widens};
+use ballpark_storage::{LogicalType, convert, disguise_of, stored_type, undictionary, widens};
 
 use super::calendar::Calendar;
 use super::values;
 use crate::options::Source;
 use crate::reading::{Column, Origin};
 
-const UUID: DataType = DataType::FixedSizeBinary(16);
+pub const UUID: DataType = DataType::FixedSizeBinary(16);
 
 /// What fills one column.
 #[derive(Clone)]
 pub struct Leaf {
     pub name: String,
     pub data_type: DataType,
+    pub logical_type: Option<LogicalType>,
     /// As in [`disguise_of`].
     disguise: Option<String>,
     /// Which field of the struct, at each level.
@@ -60,7 +61,20 @@ pub fn leaves(
         }
         other => {
             let (name, disguise) = (field.name().clone(), disguise_in(field).map(String::from));
-            vec![Leaf { outermost: name.len(), name, data_type: other.clone(), disguise, path: Vec::new() }]
+            // A table that was exported has its logical types in its metadata.
+            let logical_type = if other.is_string() {
+                LogicalType::of(&field.clone().with_data_type(DataType::Utf8View))
+            } else {
+                logical_type(other)
+            };
+            vec![Leaf {
+                outermost: name.len(),
+                name,
+                logical_type,
+                data_type: other.clone(),
+                disguise,
+                path: Vec::new(),
+            }]
         }
     }
 }
@@ -212,6 +226,16 @@ fn plain(values: &ArrayRef) -> Result<ArrayRef> {
         nested if nested.is_nested() => json(values)?,
         _ => values.clone(),
     })
+}
+
+/// The logical type that a column of a file's type is stored with.
+pub fn logical_type(data_type: &DataType) -> Option<LogicalType> {
+    match data_type {
+        DataType::Dictionary(_, values) => logical_type(values),
+        DataType::Time32(_) | DataType::Time64(_) => Some(LogicalType::Time),
+        &UUID => Some(LogicalType::Uuid),
+        other => other.is_nested().then_some(LogicalType::Json),
+    }
 }
 
 /// Many writers do not mark a UUID as one, so any 16 fixed bytes are taken for it.

@@ -209,13 +209,24 @@ pub fn is_code(number: &str) -> bool {
     }
 }
 
-/// Whoever chose a FLOAT expects a fraction to be rounded, but not a whole number to change, nor any to vanish.
+/// Whoever chose a FLOAT expects a fraction to be rounded, but not the whole part to change, nor a number to vanish.
 fn outgrows_float(number: &str, nearest: f32) -> bool {
     let is_zero = |fraction: &str| fraction.bytes().all(|digit| digit == b'0');
     let number =
         number.split_once('.').filter(|(_, fraction)| is_zero(fraction)).map_or(number, |(whole, _)| whole);
-    number.parse::<i128>().is_ok_and(|whole| whole != nearest as i128 && number != nearest.to_string())
-        || nearest == 0.0 && double(number).is_some_and(|number| number != 0.0)
+    if let Ok(whole) = number.parse::<i128>() {
+        return whole != nearest as i128 && number != nearest.to_string();
+    }
+    let Some(written) = double(number) else { return false };
+    // A FLOAT that was printed with an exponent, such as 1e20, reads back the same to as many digits as it has.
+    let is_printed = || {
+        number.split_once(['e', 'E']).is_some_and(|(mantissa, _)| {
+            let digits =
+                mantissa.trim_matches(['-', '+', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
+            format!("{nearest:.*e}", digits.clamp(1, DOUBLE_DIGITS + 2) - 1).parse() == Ok(written)
+        })
+    };
+    (written - f64::from(nearest)).abs() > 0.5 && !is_printed() || nearest == 0.0 && written != 0.0
 }
 
 /// Arrow drops a time's tenth place and those after it.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
+use ballpark_storage::LogicalType;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -73,6 +74,7 @@ pub fn survey(
 ) -> Result<Survey> {
     let known = table.iter().flat_map(|table| table.fields()).map(|field| Column {
         name: field.name().clone(),
+        logical_type: LogicalType::of(field),
         data_type: field.data_type().clone(),
         origin: Origin::Given,
         nulls: Vec::new(),
@@ -126,7 +128,7 @@ pub fn survey(
         if column.origin == Origin::Guessed && !seen.evidence.has_values() && depth == Depth::Sample {
             column.origin = Origin::Unseen;
         }
-        let field = Field::new(&column.name, column.data_type.clone(), true);
+        let field = column.field();
         if seen.is_stored && (at.is_none() || !remark.is_empty()) {
             survey.remarks.push((field.clone(), remark));
         }
@@ -349,8 +351,18 @@ impl Seen {
         ];
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
+        let logical_type = known.map_or_else(|| self.logical_type(name, options), |known| known.logical_type);
         let name = known.map_or(name, |known| &known.name).into();
-        Ok((Column { name, data_type, origin, nulls, notation }, remark))
+        Ok((Column { name, data_type, logical_type, origin, nulls, notation }, remark))
+    }
+
+    /// Of a new column: the one that the user names, or else the one that all the files declare.
+    fn logical_type(&self, name: &str, options: &Options) -> Option<LogicalType> {
+        if options.type_of(name).is_some() {
+            return options.logical_type_of(name);
+        }
+        let typed = self.leaves.iter().filter(|leaf| !leaf.data_type.is_null());
+        typed.map(|leaf| leaf.logical_type).all_equal_value().ok().flatten()
     }
 
     /// The type that holds whatever the files declare, if any does declare one.

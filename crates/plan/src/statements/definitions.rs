@@ -11,8 +11,11 @@ use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::library::column_types;
-use ballpark_sql::shorthand::{is_hugeint, text_of};
-use ballpark_sql::{names_in, normalize, require_same_relation, require_writable, table_name, type_name};
+use ballpark_sql::shorthand::text_of;
+use ballpark_sql::{
+    column_type_name, names_in, normalize, require_same_relation, require_writable, table_name,
+};
+use ballpark_storage::{LogicalType, stored_field};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTable, CreateTableOptions, ObjectName, SqlOption,
@@ -64,11 +67,8 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
 }
 
 /// A column, given the type in which it is stored.
-pub fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
-    match normalize(&column.name) {
-        name if is_hugeint(&column.data_type) => ballpark_storage::hugeint(name),
-        name => Field::new(name, stored, true),
-    }
+fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
+    stored_field(normalize(&column.name), stored, LogicalType::named(&column.data_type.to_string()))
 }
 
 /// The shard key and the time column.
@@ -156,7 +156,7 @@ pub fn describe(table: &Table) -> Result<Statement> {
     };
     listing(vec![
         ("column_name", texts(fields().map(|field| Some(field.name().clone())))),
-        ("column_type", texts(fields().map(|field| Some(type_name(field.data_type()))))),
+        ("column_type", texts(fields().map(|field| Some(column_type_name(field))))),
         ("role", texts((0..fields().len()).map(role))),
     ])
 }

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::{ExactPlan, Source, Statement, nested, paths};
 pub use projection::{spelled, wishes};
-pub use write::{condition, stored_type_named, with_units};
+pub use write::{column_of_type, condition, with_units};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
 pub fn check_limits(sql: &str) -> Result<()> {

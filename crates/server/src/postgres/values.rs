@@ -167,11 +167,6 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
 /// A parameter as a SQL expression that holds nothing but its value.
 pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
     let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
-    // No one spelling would match in every column.
-    if kind == Type::UUID && value.is_some() {
-        let message = "a UUID is stored as a text; pass it as one, spelt as its column has it";
-        return Err(Error::user("unsupported", message));
-    }
     let unreadable = || Error::user("bad_value", format!("a parameter cannot be read as {kind}"));
     let read = |bytes: &[u8]| {
         if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
@@ -192,6 +187,7 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         // JDBC rounds the last moment of a day up to this, which no TIME here can hold.
         Type::TIME if value == Some("24:00:00") => return Ok("CAST('23:59:59.999999999' AS TIME)".into()),
         Type::TIME => Some("TIME"),
+        Type::UUID => Some("UUID"),
         Type::INTERVAL => Some("INTERVAL"),
         _ => None,
     };
@@ -218,6 +214,7 @@ fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
             let (micros, days) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?);
             format!("{} months {days} days {micros} microseconds", bytes.try_get_i32().ok()?)
         }
+        Type::UUID => uuid::Uuid::from_slice(bytes).ok()?.to_string(),
         Type::NUMERIC => read_numeric(bytes)?,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::UNKNOWN => {
             String::from_utf8(bytes.into()).ok()?

@@ -75,6 +75,9 @@ fn adapt_step(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     })?;
     let mut node = node.data.recompute_schema()?;
     refusals::check_step(&node, &adapter)?;
+    if let LogicalPlan::Join(join) = &mut node {
+        join.on.iter_mut().try_for_each(|(left, right)| adapter.coerce(vec![left, right]))?;
+    }
     adapter.compare_lengths_in(&mut node)?;
     if let LogicalPlan::Join(join) = &mut node {
         join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
@@ -115,6 +118,9 @@ impl Adapter {
         if let Some((Kernel::Labelled, [value, _]) | (Kernel::Untyped, [value])) = Kernel::called_by(&expr) {
             return Ok(value.clone());
         }
+        if let Some(value) = self.needlessly_guarded(&expr) {
+            return Ok(value.clone());
+        }
         if let Some((Kernel::Summand, [value])) = Kernel::called_by(&expr) {
             let is_flag = self.type_of(value) == DataType::Boolean;
             let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };
@@ -137,6 +143,7 @@ impl Adapter {
             }
             _ => {}
         }
+        self.coerce_operands(&mut expr)?;
         refusals::check(&expr, self)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
         {

@@ -16,9 +16,10 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::adapt::Adapter;
+use super::coercion::{Context, require_compatible, take_fields};
 use super::refusals::text_of;
 use super::spelling::{has_offset, has_zone, lacks_seconds};
-use super::{Kernel, Spelling, TIMESTAMP, digits, infinity};
+use super::{Kernel, Spelling, TIME, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
 use crate::Reference;
 
@@ -54,6 +55,7 @@ impl Adapter {
                 respell(value, Spelling::ForTime)
             }
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
+            DataType::Time64(_) if from.is_string() => respell(value, Spelling::ForTimeOfDay),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
             DataType::Interval(_) if matches!(from, DataType::Duration(_)) => Kernel::InDays.apply(value),
             _ => {}
@@ -66,6 +68,7 @@ impl Adapter {
         if *to == TIMESTAMP && self.type_of(value).is_string() && text_of(value).is_none_or(has_zone) {
             respell(value, Spelling::ForColumn);
         }
+        self.guard_conversion(value, to);
         self.prepare_for_cast(value, to);
     }
 
@@ -113,15 +116,7 @@ impl Adapter {
     /// Among operands that must share a type, decimals yield to floats, dates to timestamps, and the time between
     /// two timestamps to an interval. Tuples do so field by field.
     pub fn unify(&self, mut operands: Vec<&mut Expr>) {
-        let mut fields: Vec<Vec<&mut Expr>> = Vec::new();
-        for tuple in
-            operands.extract_if(.., |it| matches!(it, Expr::ScalarFunction(it) if it.name() == "struct"))
-        {
-            let Expr::ScalarFunction(tuple) = tuple else { continue };
-            fields.resize_with(fields.len().max(tuple.args.len()), Vec::new);
-            fields.iter_mut().zip(&mut tuple.args).for_each(|(same, field)| same.push(field));
-        }
-        fields.into_iter().for_each(|same| self.unify(same));
+        take_fields(&mut operands).into_iter().for_each(|same| self.unify(same));
 
         let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
         let kinds: Vec<_> = types.iter().unique().cloned().collect();
@@ -130,8 +125,9 @@ impl Adapter {
 
     fn yield_to(&self, neighbours: &[DataType], operand: &mut Expr, of: &DataType) {
         // DataFusion would read a text as nanoseconds, which end in 2262.
-        let time =
-            [TIMESTAMP, DataType::Date32].into_iter().find(|it| of.is_string() && neighbours.contains(it));
+        let time = [TIMESTAMP, DataType::Date32, TIME]
+            .into_iter()
+            .find(|it| of.is_string() && neighbours.contains(it));
         if let Some(stronger) = time.or_else(|| stronger(of, neighbours)) {
             self.prepare_to_yield(operand, &stronger);
             convert(operand, &stronger)
@@ -174,6 +170,7 @@ impl Adapter {
                     at + 1
                 );
             }
+            self.coerce(rows.iter_mut().map(|row| &mut row[at]).collect())?;
             self.unify_branches(rows.iter_mut().map(|row| &mut row[at]).collect());
         }
         LogicalPlanBuilder::values(rows)?.build()
@@ -252,6 +249,7 @@ pub fn with_nulls(turns: LogicalPlan) -> Result<LogicalPlan> {
 fn shared_types(branches: &[Arc<LogicalPlan>]) -> Result<Vec<DataType>> {
     let common = |at: usize| {
         let types: Vec<_> = branches.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
+        require_compatible(&types, Context::Union)?;
         let mut yielded = types.iter().map(|of| stronger(of, &types).unwrap_or(of.clone()));
         match yielded.try_fold(DataType::Null, |a, b| type_union_coercion(&a, &b)) {
             // Beside a text it would have nanoseconds.

@@ -18,6 +18,7 @@ mod adapt;
 mod calendar;
 mod casts;
 mod coalesce;
+mod coercion;
 mod covariance;
 mod floats;
 mod frames;
@@ -26,7 +27,9 @@ mod infinity;
 mod json;
 mod kernels;
 mod letters;
+mod logical_types;
 mod long_match;
+mod lossless;
 mod numbers;
 mod patterns;
 mod picks;
@@ -44,6 +47,7 @@ mod zones;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use ballpark_storage::LogicalType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::power;
 use datafusion::functions_aggregate::count::count_udaf;
@@ -68,7 +72,8 @@ pub use hyperbolic::Hyperbolic;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
-pub use numbers::{follow_numbers, hugeints};
+pub use lossless::Lossless;
+pub use numbers::{follow_numbers, logical_types_of};
 use picks::Pick;
 pub use quantile::Quantile;
 use sliding::WindowSum;
@@ -91,13 +96,14 @@ pub const SOUGHT: &str = "sought";
 pub const ALL_PLACES: &str = "all places";
 /// How many such a DECIMAL has.
 pub const BARE_PLACES: usize = 3;
-const BARE_DECIMAL: DataType = DataType::Decimal128(18, BARE_PLACES as i8);
+const BARE_DECIMAL: DataType = LogicalType::BareDecimal.stored_type();
 
 pub fn lost_places() -> ballpark_error::Error {
     let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
     ballpark_error::Error::user("unsupported", message)
 }
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 
 /// The precision and scale of the narrowest decimal that holds every value of an exact type.
 pub fn digits(of: &DataType) -> Option<(i32, i32)> {
@@ -121,6 +127,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
     itertools::chain!(
         Kernel::ALL.map(ScalarUDF::from),
         Spelling::ALL.map(ScalarUDF::from),
+        Lossless::ALL.map(ScalarUDF::from),
         Json::ALL.map(ScalarUDF::from),
         Pick::ALL.map(ScalarUDF::from),
         Lengthening::all(),
@@ -163,8 +170,17 @@ impl TypePlanner for Dialect {
 
 impl ExprPlanner for Dialect {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Divide, DuckIntegerDivide, Minus, Multiply, PGExp, Plus};
+        use BinaryOperator::{
+            Divide, DuckIntegerDivide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, PGExp, Plus,
+        };
         ballpark_memory::carry_on()?;
+        if matches!(raw.op, Eq | NotEq | Lt | LtEq | Gt | GtEq) {
+            // In a select list DataFusion would refuse some pairs before `adapt` sees them, and give no advice.
+            let types = [&raw.left, &raw.right].map(|operand| type_of(operand, schema));
+            if !types.iter().any(|of| of.is_string() || of.is_nested()) {
+                coercion::require_compatible(&types, coercion::Context::Operands)?;
+            }
+        }
         if !matches!(raw.op, Divide | DuckIntegerDivide | Plus | Minus | Multiply | PGExp) {
             return Ok(PlannerResult::Original(raw));
         }

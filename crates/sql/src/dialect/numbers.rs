@@ -4,12 +4,13 @@
 //! of integers is. Yet those two differ under `//`, in a median and in how a float is rounded to them. And where
 //! decimals must share a type that would need over 38 digits, as beside any sum, DuckDB rounds places away.
 //!
-//! So its types are followed from the tables up, before `adapt` has added any cast.
+//! So its types are followed from the tables up, before `adapt` has added any cast. The types that are stored as texts are
+//! followed along with them, for `logical_types`.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
-use ballpark_storage::is_hugeint;
+use ballpark_storage::LogicalType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -21,6 +22,7 @@ use itertools::Itertools;
 
 use super::adapt::constant;
 use super::casts::{as_written, convert};
+use super::logical_types;
 use super::refusals::text_of;
 use super::{ALL_PLACES, BARE_DECIMAL, BARE_PLACES, Kernel, SOUGHT, digits, lost_places, type_of};
 use crate::EXACT_SUM;
@@ -57,10 +59,12 @@ enum Number {
     Float,
     /// A NULL, or what is in quotes. It takes the type of its neighbours.
     Untyped,
+    /// No number, but a time of day, a UUID or a list.
+    StoredAsText(LogicalType),
     None,
 }
 
-use Number::{Decimal, Float, Untyped, Whole};
+use Number::{Decimal, Float, StoredAsText, Untyped, Whole};
 
 const HUGEINT: Number = Whole(38);
 
@@ -76,6 +80,18 @@ impl Number {
         }
     }
 
+    fn of_column(column: &FieldRef) -> Self {
+        match LogicalType::of(column) {
+            Some(LogicalType::HugeInt) => HUGEINT,
+            Some(LogicalType::BareDecimal) | None => Self::of(column.data_type()),
+            Some(other) => StoredAsText(other),
+        }
+    }
+
+    fn stored_as_text(self) -> Option<LogicalType> {
+        if let StoredAsText(of) = self { Some(of) } else { None }
+    }
+
     fn written(value: &ScalarValue) -> Self {
         match *value {
             ScalarValue::Int64(Some(it)) if i32::try_from(it).is_ok() => Whole(10),
@@ -89,7 +105,8 @@ impl Number {
     fn beside(self, other: Self) -> Self {
         match (self, other) {
             (Untyped, it) | (it, Untyped) => it,
-            (Self::None, _) | (_, Self::None) => Self::None,
+            (StoredAsText(_), _) if self == other => self,
+            (Self::None | StoredAsText(_), _) | (_, Self::None | StoredAsText(_)) => Self::None,
             (Float, _) | (_, Float) => Float,
             (Whole(a), Whole(b)) => Whole(a.max(b)),
             (Whole(whole), Decimal(all, places)) | (Decimal(all, places), Whole(whole)) => {
@@ -145,9 +162,10 @@ pub fn follow_numbers(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan)
 }
 
-/// Whether DuckDB would give each column as a HUGEINT.
-pub fn hugeints(mut plan: LogicalPlan) -> Result<Vec<bool>> {
-    Ok(Follower::default().step(&mut plan)?.into_iter().map(|of| of == HUGEINT).collect())
+/// The logical type that a table would need for each column.
+pub fn logical_types_of(mut plan: LogicalPlan) -> Result<Vec<Option<LogicalType>>> {
+    let logical = |of: Number| if of == HUGEINT { Some(LogicalType::HugeInt) } else { of.stored_as_text() };
+    Ok(Follower::default().step(&mut plan)?.into_iter().map(logical).collect())
 }
 
 #[derive(Default)]
@@ -172,9 +190,7 @@ impl Follower {
                 Ok(first)
             }
             LogicalPlan::TableScan(scan) if let Some(Reference { table, .. }) = Reference::of(scan) => {
-                let stored =
-                    |it: &FieldRef| if is_hugeint(it) { HUGEINT } else { Number::of(it.data_type()) };
-                Ok(table.schema.fields().iter().map(stored).collect())
+                Ok(table.schema.fields().iter().map(Number::of_column).collect())
             }
             LogicalPlan::TableScan(scan)
                 if let Some((_, turn)) = self.turns.iter().rfind(|it| it.0 == scan.table_name.table()) =>
@@ -225,6 +241,19 @@ impl Follower {
             })
             .data()?;
         let (inputs, given) = self.scopes.pop().unwrap_or_else(|| (DFSchema::empty(), Vec::new()));
+        match step {
+            LogicalPlan::Sort(_) if made.contains(&StoredAsText(LogicalType::Json)) => {
+                logical_types::refuse_list()?
+            }
+            LogicalPlan::Join(join) if shared.is_none() => {
+                let types = made.iter().map(|of| of.stored_as_text()).tuples();
+                for ((left, right), (of_left, of_right)) in join.on.iter_mut().zip(types) {
+                    logical_types::compare(left, of_left, of_right, &inputs)?;
+                    logical_types::compare(right, of_right, of_left, &inputs)?;
+                }
+            }
+            _ => {}
+        }
         let width = step.schema().fields().len();
         Ok(match &*step {
             _ if let Some(shared) = shared => shared,
@@ -247,7 +276,9 @@ impl Follower {
         let branch = |rows: &mut Arc<LogicalPlan>| -> Result<Vec<Number>> {
             let types = self.step(Arc::make_mut(rows))?.into_iter().zip(rows.schema().fields());
             // Here what is in quotes is a text, and makes texts of its neighbours.
-            Ok(types.map(|(of, it)| if it.data_type().is_string() { Number::None } else { of }).collect())
+            Ok(types
+                .map(|(of, it)| if of == Untyped && it.data_type().is_string() { Number::None } else { of })
+                .collect())
         };
         let types: Vec<_> = branches.iter_mut().map(branch).try_collect()?;
         let beside =
@@ -282,6 +313,9 @@ impl Follower {
             Ok(Transformed::yes(operand))
         };
         *expr = std::mem::take(expr).map_children(operand).data()?;
+        if let Some((schema, _)) = self.scopes.last() {
+            logical_types::settle(expr, &of.iter().map(|it| it.stored_as_text()).collect_vec(), schema)?;
+        }
         let first = of.first().copied().unwrap_or(Number::None);
         if label_of(expr) == Some(KEPT_WHOLE) && self.may_lose_places(expr, first) {
             return Err(lost_places().into());
@@ -364,6 +398,8 @@ impl Follower {
         Some(match (name, first) {
             _ if KEEP_THEIR_TYPE.contains(&name) && first != Untyped => first,
             ("labelled" | "untyped", _) => first,
+            ("text_for_uuid", _) => StoredAsText(LogicalType::Uuid),
+            ("nvl2", _) => *of[1..].iter().find(|it| it.stored_as_text().is_some())?,
             ("coalesce" | "greatest" | "least", _) => share(args.iter_mut().zip(of.iter().copied())),
             ("summand", Decimal(_, places)) => Decimal(38, places),
             ("summand", Float) | ("divide" | "mean_of", _) => Float,
@@ -413,6 +449,11 @@ impl Follower {
     /// Unlike two that are compared, a value and the rows that it is sought in share one type.
     fn among(&mut self, value: &mut Expr, of_value: Number, rows: &mut Subquery) -> Result<Number> {
         let of_rows = self.subquery(rows)?;
+        if let Some((schema, _)) = self.scopes.last() {
+            let (of_value, of_rows) = (of_value.stored_as_text(), of_rows.stored_as_text());
+            logical_types::compare(value, of_value, of_rows, schema)?;
+            logical_types::compare_rows(&mut rows.subquery, of_rows, of_value)?;
+        }
         let common = of_value.beside(of_rows);
         of_value.round(value, common);
         round_rows(&mut rows.subquery, &[of_rows], &[common])?;
@@ -432,7 +473,7 @@ impl Follower {
     }
 }
 
-fn label_of(value: &Expr) -> Option<&str> {
+pub(super) fn label_of(value: &Expr) -> Option<&str> {
     let Some((Kernel::Labelled, [_, label])) = Kernel::called_by(value) else { return None };
     text_of(label)
 }
@@ -474,6 +515,10 @@ fn find(column: &Column, schema: &DFSchema, types: &[Number]) -> Option<Number> 
 /// Of values one of which is chosen, in the order in which DuckDB looks at them.
 fn share<'a>(values: impl Iterator<Item = (&'a mut Expr, Number)>) -> Number {
     let values = values.collect_vec();
+    // `logical_types` has respelled the texts beside it.
+    if let Some((_, of)) = values.iter().find(|(_, of)| of.stored_as_text().is_some()) {
+        return *of;
+    }
     let common = values.iter().fold(Untyped, |all, (_, one)| all.beside(*one));
     values.into_iter().for_each(|(value, of)| of.round(value, common));
     common

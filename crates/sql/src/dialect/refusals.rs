@@ -139,11 +139,6 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             ("trunc", [value, _]) if type_of(value) == DataType::Float32 => {
                 "cast a FLOAT to DOUBLE before it is cut to so many places"
             }
-            ("nullif", [text, other])
-                if type_of(text).is_string() && text_of(text).is_none() && type_of(other).is_numeric() =>
-            {
-                "NULLIF cannot compare a text with a number; put the number in quotes"
-            }
             ("split_part", [_, separator, _])
                 if uncast(separator).and_then(ScalarValue::try_as_str) == Some(Some("")) =>
             {

@@ -7,6 +7,7 @@ use arrow::array::{AsArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
+use ballpark_storage::LogicalType;
 use ballpark_timezone::{parse_instant, split_zone_name};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
@@ -35,6 +36,9 @@ pub enum Spelling {
     ForTimeFormat,
     /// A number, unless only DuckDB's HUGEINT holds it.
     ForHugeint,
+    /// A time of day or a UUID, as a column stores it.
+    ForTimeOfDay,
+    ForUuid,
     /// A number in plain digits.
     ForNumber,
     /// An interval, unless Arrow would misread it.
@@ -48,11 +52,13 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::OfBytes,
         Self::ForBytes,
         Self::ForColumn,
         Self::ForHugeint,
+        Self::ForTimeOfDay,
+        Self::ForUuid,
         Self::OfFloat,
         Self::OfTime,
         Self::ForTime,
@@ -71,6 +77,15 @@ impl Spelling {
             DataType::Timestamp(..) | DataType::Time64(_) | DataType::Date32 => Some(Self::OfTime),
             _ if of.is_binary() => Some(Self::OfBytes),
             _ => of.is_floating().then_some(Self::OfFloat),
+        }
+    }
+
+    /// The one that gives a type's canonical spelling, if it has one.
+    pub fn canonical(of: LogicalType) -> Option<Self> {
+        match of {
+            LogicalType::Time => Some(Self::ForTimeOfDay),
+            LogicalType::Uuid => Some(Self::ForUuid),
+            _ => None,
         }
     }
 
@@ -109,6 +124,8 @@ impl Spelling {
             }
             Self::ForColumn | Self::ForHugeint | Self::ForBytes => text.into(),
             Self::OfBytes => text.bytes().map(escaped).join("").into(),
+            Self::ForTimeOfDay => LogicalType::Time.canonical(text)?.into(),
+            Self::ForUuid => LogicalType::Uuid.canonical(text)?.into(),
             Self::ForNumber => plain_digits(text),
             Self::ForInterval => {
                 let text = with_units(text).map_or(text.into(), Cow::Owned);
@@ -260,6 +277,8 @@ impl ScalarUDFImpl for Spelling {
             Self::ForZoneName => "text_for_zone_name",
             Self::ForTimeFormat => "text_for_time_format",
             Self::ForHugeint => "text_for_hugeint",
+            Self::ForTimeOfDay => "text_for_time_of_day",
+            Self::ForUuid => "text_for_uuid",
             Self::ForNumber => "text_for_number",
             Self::ForInterval => "text_for_interval",
             Self::ForPattern => "text_for_pattern",

@@ -12,7 +12,7 @@ use arrow_schema::SchemaRef;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
-use ballpark_sql::{quoted, type_name};
+use ballpark_sql::{column_type_name, quoted};
 use tokio::task::spawn_blocking;
 
 pub use self::sync::{SyncOptions, sync};
@@ -52,9 +52,12 @@ pub struct Options {
     /// Delete all the table's rows, in the same step
     #[arg(long, conflicts_with = "replace_where")]
     replace: bool,
-    /// Delete the rows for which this SQL condition holds, in the same step
+    /// Delete the rows for which this SQL condition holds, in the same step. It must hold for every row that is loaded
     #[arg(long, value_name = "CONDITION")]
     replace_where: Option<String>,
+    /// Load the rows for which --replace-where does not hold too, beside any that the table has there
+    #[arg(long, requires = "replace_where")]
+    allow_outside_range: bool,
     /// Show the columns and their types, and load nothing
     #[arg(long)]
     dry_run: bool,
@@ -80,7 +83,7 @@ pub async fn run(client: &Client, options: Options) -> Result<()> {
 
 /// `say` is given what the user should be told, a line at a time.
 pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say: fn(&str)) -> Result<()> {
-    let Options { target, load_id, replace, replace_where, dry_run } = options;
+    let Options { target, load_id, replace, replace_where, allow_outside_range, dry_run } = options;
     listing.notes.iter().for_each(|note| say(note));
     if listing.files.is_empty() && !listing.is_table() {
         return Err(Error::user(
@@ -96,6 +99,7 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
         target: &target,
         load_id,
         replacing,
+        allow_outside_range,
         files_seen: None,
         has_note: AtomicBool::default(),
         has_former_key: false,
@@ -123,6 +127,7 @@ struct Job<'a> {
     files: Vec<File>,
     load_id: Option<String>,
     replacing: Option<Replacing>,
+    allow_outside_range: bool,
     /// For `sync`: the digest of the table's list of files, by which `files` were chosen.
     files_seen: Option<u64>,
     /// Whether there may be a `note` of its id.
@@ -236,7 +241,7 @@ impl Job<'_> {
             .unwrap_or(0)
             .min(NAME_WIDTH);
         for (field, why) in &survey.remarks {
-            let (name, sql_type) = (field.name().escape_debug().to_string(), type_name(field.data_type()));
+            let (name, sql_type) = (field.name().escape_debug().to_string(), column_type_name(field));
             (self.say)(format!("  {name:width$}  {sql_type:13}  {why}").trim_end());
         }
         survey.notes.iter().for_each(|note| (self.say)(note));
@@ -246,7 +251,7 @@ impl Job<'_> {
     async fn load(&self, Survey { reading, new_columns, .. }: &Survey, id: &str) -> Result<Loaded> {
         if !new_columns.is_empty() && new_columns.len() < reading.schema().fields().len() {
             let add = |it: &arrow_schema::Field| {
-                format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), type_name(it.data_type()))
+                format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), column_type_name(it))
             };
             let additions: Vec<_> = new_columns.iter().map(add).collect();
             self.client

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ballpark_catalog::staging_name;
-use ballpark_cluster::{Publish, Replacing};
+use ballpark_cluster::{OUTSIDE_RANGE, Publish, Replacing};
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_server::ImportRequest;
@@ -170,6 +170,7 @@ impl Courier<'_> {
                 new_files_only,
                 files_seen: load.files_seen,
                 replacing: replacing.clone(),
+                allow_outside_range: self.job.allow_outside_range,
             };
             let is_noted = self.job.note_id(&load, &self.reading.schema()).await?;
             let published = client.publish(&load.table, &publish).await;
@@ -182,7 +183,9 @@ impl Courier<'_> {
         match outcome.await {
             // Another command has put the same rows in, so these are spare.
             Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
-            Err(error) if error.code == "load_id_reused" => discard().await.and(Err(error)),
+            Err(error) if ["load_id_reused", OUTSIDE_RANGE].contains(&error.code.as_str()) => {
+                discard().await.and(Err(error))
+            }
             Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {
                 let advice =
                     format!("Run the same command to resume, or give up with DROP TABLE {}", quoted(&name));

@@ -117,6 +117,7 @@ async fn catch_up(
         files,
         load_id: None,
         replacing,
+        allow_outside_range: false,
         files_seen: Some(loaded.digest_of_files()),
         has_note: false.into(),
         has_former_key: false,

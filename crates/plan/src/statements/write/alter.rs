@@ -16,10 +16,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use super::formulas::{expressions, stored_type_named};
+use super::formulas::{column_of_type, expressions};
 use super::rows::{unchanged, writable};
 use super::{require_same, unsupported};
-use crate::statements::definitions::{declared, target};
+use crate::statements::definitions::target;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN old TO new, \
@@ -46,8 +46,8 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
                 if column_def.options.is_empty() =>
             {
                 if !(*if_not_exists && find(&columns, &column_def.name).is_ok()) {
-                    let data_type = stored_type_named(&column_def.data_type.to_string())?;
-                    columns.push((declared(column_def, data_type), None));
+                    let column = column_of_type(&column_def.data_type.to_string())?;
+                    columns.push((column.with_name(normalize(&column_def.name)), None));
                 }
             }
             AlterTableOperation::DropColumn { column_names, if_exists, .. } => {

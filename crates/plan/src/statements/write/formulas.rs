@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Field, SchemaRef};
 use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::dialect::{mend_floats, quicken};
@@ -26,13 +26,12 @@ pub fn condition(sql: &str, schema: SchemaRef) -> Result<Scalar> {
     bind_condition(&expressions(&[sql.into()], "t", &snapshot)?[0], &schema)
 }
 
-/// The stored type that SQL calls by this name. JSON is text.
-pub fn stored_type_named(name: &str) -> Result<DataType> {
-    let name = if name.eq_ignore_ascii_case("json") { "VARCHAR" } else { name };
+/// A column of the type that SQL calls by this name.
+pub fn column_of_type(name: &str) -> Result<Field> {
     match crate::plan(&format!("CREATE TABLE t (c {name})"), &Snapshot::default()) {
-        Ok(Statement::CreateTable { schema, .. }) => Ok(schema.field(0).data_type().clone()),
+        Ok(Statement::CreateTable { schema, .. }) => Ok(schema.field(0).clone()),
         _ => {
-            let types = "BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(12,2), DATE, TIMESTAMP, VARCHAR or JSON";
+            let types = "BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(12,2), DATE, TIMESTAMP, TIME, VARCHAR, UUID or JSON";
             Err(Error::user("bad_request", format!("{name} is not a type such as {types}")))
         }
     }

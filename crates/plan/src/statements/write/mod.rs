@@ -10,13 +10,13 @@ mod rows;
 use arrow::datatypes::{DataType, Schema};
 use ballpark_catalog::{Change, Definition, Snapshot, View};
 use ballpark_error::{Error, Result};
-use ballpark_sql::{Typed, hugeints, parse, views};
-use ballpark_storage::{hugeint, stored_schema};
+use ballpark_sql::{Typed, logical_types, parse, views};
+use ballpark_storage::{stored_field, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
 pub use self::alter::with_units;
-pub use self::formulas::{condition, stored_type_named};
+pub use self::formulas::{column_of_type, condition};
 use super::definitions::{self, target};
 use crate::{ExactPlan, Write, paths};
 
@@ -35,6 +35,9 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     parse::make_printable(&mut statement);
     if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
         return Err(Error::user("unsupported", "this statement cannot be put as a query; add parentheses"));
+    }
+    if !matches!(statement, ast::Statement::CreateView(_)) {
+        ballpark_sql::require_unrounded_constants(&statement)?;
     }
     Ok(match &statement {
         ast::Statement::Delete(delete) => rows::delete(delete, snapshot)?,
@@ -74,11 +77,11 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     let prepared = || parse::prepared(ast::Statement::Query(query.clone()));
     let rows = exactly(prepared()?, snapshot)?;
     let mut fields = rows.schema.fields().to_vec();
-    if fields.iter().any(|field| matches!(field.data_type(), DataType::Decimal128(_, 0)))
+    if fields.iter().any(|field| matches!(field.data_type(), DataType::Decimal128(_, 0) | DataType::Utf8View))
         && let ast::Statement::Query(query) = prepared()?
     {
-        for (field, _) in fields.iter_mut().zip(hugeints(query, snapshot)?).filter(|(_, is_one)| *is_one) {
-            *field = hugeint(field.name()).into();
+        for (field, logical) in fields.iter_mut().zip(logical_types(query, snapshot)?) {
+            *field = stored_field(field.name(), field.data_type().clone(), logical).into();
         }
     }
     let schema = stored_schema(&Schema::new(fields))?;

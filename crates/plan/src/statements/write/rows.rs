@@ -6,14 +6,15 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{Projection, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
+use ballpark_sql::dialect::{Lossless, Spelling};
 use ballpark_sql::shorthand::{call_on, fill};
 use ballpark_sql::{Scalar, parse, quoted};
 use ballpark_sql::{capitals, normalize, type_name};
-use ballpark_storage::{SegmentId, is_hugeint};
+use ballpark_storage::{LogicalType, SegmentId};
 use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, ident};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, ScalarUDF, binary_expr, ident};
 use datafusion::sql::sqlparser::ast::{
     self, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SetExpr, TableFactor,
     TableObject, TableWithJoins, Update,
@@ -109,9 +110,10 @@ fn cast_cells(rows: &mut SetExpr, columns: &[&Field]) -> Result<()> {
                 let Some(ast::Expr::Cast { data_type, .. }) = template else {
                     return Err(Error::bug("a column's type has no name"));
                 };
+                let guard = guard_for(column);
                 for cell in values.rows.iter_mut().filter_map(|row| row.content.get_mut(at)) {
-                    if is_time(column) {
-                        call_on(cell, "text_for_column", None);
+                    if let Some(guard) = &guard {
+                        call_on(cell, guard.name(), None);
                     }
                     let expr = std::mem::replace(cell, ast::Expr::value(ast::Value::Null)).into();
                     let (kind, data_type) = (CastKind::Cast, data_type.clone());
@@ -219,13 +221,24 @@ fn where_clause(selection: &Option<ast::Expr>) -> String {
 }
 
 fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
-    let value = if is_time(column) { format!("text_for_column({value})") } else { value.to_string() };
-    let to = if is_hugeint(column) { "HUGEINT".into() } else { type_name(column.data_type()) };
+    let value = guard_for(column).map_or(value.to_string(), |guard| format!("{}({value})", guard.name()));
+    let to = if LogicalType::of(column) == Some(LogicalType::HugeInt) {
+        "HUGEINT".into()
+    } else {
+        type_name(column.data_type())
+    };
     format!("CAST({value} AS {to})")
 }
 
-fn is_time(column: &Field) -> bool {
-    matches!(column.data_type(), DataType::Timestamp(..))
+/// The function that a value goes through before it is cast for a column, and that fails if the cast would change it.
+/// Whoever declares a number's places has asked for rounding to them, so such a column has none.
+fn guard_for(column: &Field) -> Option<ScalarUDF> {
+    match (LogicalType::of(column), column.data_type()) {
+        (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
+        (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
+        (None, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
+        (None, other) => Lossless::to(other).map(Into::into),
+    }
 }
 
 fn table_of<'a>(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {

@@ -1,0 +1,136 @@
+//! Guards for implicit conversions that keep some values and would change others. The statement fails on the first
+//! value that would change. A cast that the user writes has no guard.
+
+use std::sync::LazyLock;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::util::display::array_value_to_string;
+use ballpark_error::Error;
+use datafusion::common::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+use super::adapt::Adapter;
+use super::coercion::decimal;
+use super::{BARE_DECIMAL, BARE_PLACES, DAY, TIMESTAMP, digits};
+
+/// A function that returns its argument, unless a cast to this type would change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lossless {
+    Date,
+    Boolean,
+    /// A DECIMAL that was declared with no precision, which in PostgreSQL rounds nothing.
+    BareDecimal,
+}
+
+impl Lossless {
+    pub const ALL: [Self; 3] = [Self::Date, Self::Boolean, Self::BareDecimal];
+
+    /// The guard that a conversion to this type needs, if any.
+    pub fn to(target: &DataType) -> Option<Self> {
+        [Self::Date, Self::Boolean].into_iter().find(|guard| guard.target() == *target)
+    }
+
+    fn target(self) -> DataType {
+        match self {
+            Self::Date => DataType::Date32,
+            Self::Boolean => DataType::Boolean,
+            Self::BareDecimal => BARE_DECIMAL,
+        }
+    }
+
+    /// Whether the plan alone shows that the value is kept.
+    fn is_needless(self, value: &Expr, of: &DataType) -> bool {
+        let constant = value.as_literal().and_then(|it| it.to_array().ok());
+        *of == self.target() || constant.is_some_and(|it| matches!(self.first_changed(&it), Ok(None)))
+    }
+
+    /// A text that is not of the target type at all is left for the cast to refuse.
+    fn first_changed(self, values: &ArrayRef) -> Result<Option<usize>> {
+        let of = values.data_type();
+        Ok(if of.is_null() {
+            None
+        } else if of.is_string() {
+            let texts = cast(values, &DataType::Utf8View)?;
+            texts.as_string_view().iter().position(|text| text.is_some_and(|text| self.changes(text)))
+        } else if self == Self::Date && *of == TIMESTAMP {
+            let is_within_a_day = |micros: i64| micros % DAY != 0 && micros.saturating_abs() != i64::MAX;
+            values
+                .as_primitive::<TimestampMicrosecondType>()
+                .iter()
+                .position(|it| it.is_some_and(is_within_a_day))
+        } else {
+            let round_trip = cast(&cast(values, &self.target())?, of)?;
+            distinct(values, &round_trip)?.values().set_indices().next()
+        })
+    }
+
+    fn changes(self, text: &str) -> bool {
+        match self {
+            Self::Date => text.trim().split_once([' ', 'T', 't']).is_some_and(|(_, time)| {
+                time.trim_start()
+                    .trim_start_matches(['0', ':', '.'])
+                    .starts_with(|it: char| it.is_ascii_digit())
+            }),
+            Self::Boolean => false,
+            Self::BareDecimal => decimal(text)
+                .and_then(|number| digits(&number.data_type()))
+                .is_none_or(|(_, places)| places > BARE_PLACES as i32),
+        }
+    }
+}
+
+impl Adapter {
+    /// Puts a guard around a value that is about to be converted unasked.
+    pub fn guard_conversion(&self, value: &mut Expr, to: &DataType) {
+        if let Some(guard) = Lossless::to(to).filter(|it| !it.is_needless(value, &self.type_of(value))) {
+            *value = ScalarUDF::from(guard).call(vec![std::mem::take(value)]);
+        }
+    }
+
+    /// The argument of a guard that can be dropped. An assignment writes its guards before any type is known.
+    pub fn needlessly_guarded<'a>(&self, expr: &'a Expr) -> Option<&'a Expr> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        let guard = Lossless::ALL.into_iter().find(|guard| guard.name() == call.name())?;
+        call.args.first().filter(|value| guard.is_needless(value, &self.type_of(value)))
+    }
+}
+
+impl ScalarUDFImpl for Lossless {
+    fn name(&self) -> &str {
+        match self {
+            Self::Date => "lossless_date",
+            Self::Boolean => "lossless_boolean",
+            Self::BareDecimal => "lossless_decimal",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| Signature::any(1, Volatility::Immutable));
+        &ANY
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let values = call.args[0].to_array(call.number_rows)?;
+        let Some(row) = self.first_changed(&values)? else { return Ok(call.args.swap_remove(0)) };
+        let why = match self {
+            Self::Date => {
+                "has a time of day, which a DATE would lose; cast it to TIMESTAMP to keep that, or to DATE to drop it"
+            }
+            Self::Boolean => "is neither 0 nor 1; write a condition, as in x <> 0",
+            Self::BareDecimal => {
+                "does not fit a DECIMAL or NUMERIC with no precision, which has 18 digits and three places; \
+                 declare the column with more, as in DECIMAL(38, 9), or write ROUND(.., 3)"
+            }
+        };
+        Err(Error::user("bad_value", format!("{:.40} {why}", array_value_to_string(&values, row)?)).into())
+    }
+}

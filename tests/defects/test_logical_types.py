@@ -1,0 +1,149 @@
+"""Times of day, UUIDs, lists and decimals with no precision keep their meaning, though other types store them."""
+
+import datetime
+import decimal
+import uuid
+
+import psycopg
+import pytest
+from test_conversions import count, refusal
+from test_security import postgres
+
+KEY = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a12"
+DOCKS = f"""
+    SELECT i AS n, ('{KEY[:-2]}' || (10 + i))::UUID AS id, TIME '00:00' + to_minutes(30 * i) AS opens,
+        ['dry ice', 'bulk'][:i % 2 + 1] AS tags
+    FROM range(48) r(i)"""
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 2")
+    cluster.load("docks", DOCKS, "--shard-key id")
+    cluster.load("texts", "SELECT upper(id::VARCHAR) AS id, opens::VARCHAR || '.0' AS opens FROM docks WHERE n < 9")
+    cluster.both("CREATE VIEW open_docks AS SELECT id AS dock, opens AS since FROM docks")
+    return cluster
+
+
+def types(cluster, table):
+    return [of for _, of, _ in cluster.sql(f"DESCRIBE {table}")]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "docks WHERE opens BETWEEN '9:00' AND '17:00'",
+        "docks WHERE opens <= '12:30'",
+        "docks WHERE opens > TIME '12:29:59.5'",
+        "docks WHERE opens IN ('9:00', '12:30:00.000')",
+        "docks WHERE hour(opens) = 9",
+        "docks WHERE GREATEST(opens, '9:00') < '9:45'",
+        "docks WHERE CASE WHEN n > 40 THEN '1:00' ELSE opens END < '2:00'",
+        "docks WHERE (SELECT MAX(opens) FROM docks) > '9:00'",
+        "docks WHERE '9:00' IN (SELECT opens FROM docks)",
+        "docks WHERE '9:00' < ANY (SELECT opens FROM docks)",
+        "docks WHERE opens NOT IN (SELECT TIME '9:00')",
+        "docks a JOIN texts b ON a.opens = b.opens",
+        "(SELECT opens FROM docks GROUP BY opens HAVING opens < '9:00')",
+        "(SELECT opens FROM docks GROUP BY ROLLUP (opens, n)) WHERE opens < '9:00'",
+        "(SELECT opens FROM docks UNION ALL SELECT since FROM open_docks) WHERE opens < '9:00'",
+        "(SELECT LAG(opens) OVER (ORDER BY n) AS earlier FROM docks) WHERE earlier < '9:00'",
+        f"docks WHERE id = '{KEY.upper()}'",
+        f"docks WHERE id > UUID '{KEY.replace('-', '')}'",
+        f"open_docks WHERE dock <> '{{{KEY}}}' AND since < '9:00'",
+        "docks a JOIN texts b ON a.id = b.id",
+        "docks JOIN texts USING (id)",
+        "docks WHERE id IN (SELECT id::UUID FROM texts)",
+        "docks a WHERE EXISTS (SELECT 1 FROM texts b WHERE a.id = b.id)",
+        "docks WHERE json_array_length(tags) = 2 AND tags IS NOT NULL",
+    ],
+)
+def test_N11_loaded_times_and_uuids_compare_by_value(cluster, rows):
+    cluster.check(f"SELECT COUNT(*) FROM {rows}")
+    cluster.check(f"SELECT COUNT(*) FROM {rows}", without=["estimates"])
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "len(tags) FROM docks",
+        "contains(tags, 'dry') FROM docks",
+        "tags || tags FROM docks",
+        "MAX(tags) FROM docks",
+        "n FROM docks WHERE tags = '[bulk]'",
+        "n FROM docks ORDER BY tags",
+        "RANK() OVER (ORDER BY t) FROM (SELECT COALESCE(tags, '[]') AS t FROM docks)",
+    ],
+)
+def test_N11_a_list_is_not_taken_for_its_text(cluster, rest):
+    assert "json_array_length" in refusal(cluster, f"SELECT {rest}")
+    cluster.sql(f"SELECT {rest.replace('tags', 'tags::VARCHAR')}")
+
+
+def test_a_time_in_a_tuple_compares_by_value(cluster):
+    """DuckDB compares these as texts, so it cannot be asked."""
+    assert cluster.sql("SELECT n FROM docks WHERE (opens, n) IN (('9:00', 18), ('9:30', 0))") == [[18]]
+
+
+def test_every_way_into_a_column_stores_the_same_spelling(cluster, tmp_path):
+    cluster.both("CREATE TABLE written AS SELECT id, opens FROM docks WHERE n = 2")
+    cluster.both("UPDATE written SET opens = '9:00' WHERE opens = '1:00'")
+    cluster.both(f"INSERT INTO written VALUES ('{KEY.upper()}', '9:00'), ('{KEY}', TIME '09:00:00')")
+    cluster.load("written", f"SELECT '{KEY.upper()}' AS id, '9:00' AS opens")
+    cluster.check("SELECT id, opens, COUNT(*) FROM written GROUP BY 1, 2")
+    assert "is not a TIME" in refusal(cluster, "UPDATE written SET opens = 930")
+    assert "is not a UUID" in refusal(cluster, "DELETE FROM written WHERE id <> 'x'")
+
+    (file := tmp_path / "a.csv").write_text(f"id,opens\n{KEY.upper()},9:00\n{KEY},10:00\n")
+    cluster.run("load", "named", file, "--type", "id=UUID", "--type", "opens=TIME", "--where", "opens < '9:30'")
+    assert cluster.sql("SELECT * FROM named") == [[KEY, "09:00:00"]]
+
+
+def test_a_column_keeps_its_type_however_it_is_made(cluster, tmp_path):
+    cluster.sql("CREATE TABLE copied AS SELECT * FROM docks")
+    cluster.sql("CREATE TABLE recast AS SELECT n, t.id::UUID AS id, t.opens::TIME AS opens, tags FROM texts t, docks")
+    cluster.sql("CREATE TABLE declared (n BIGINT, id UUID, opens TIME, tags JSON)")
+    cluster.sql("CREATE TABLE merged (n BIGINT)")
+    cluster.run("export", "docks", file := tmp_path / "docks.parquet")
+    cluster.run("load", "merged", file, "--merge-schema")
+    for table in ["docks", "copied", "recast", "declared", "merged"]:
+        assert types(cluster, table) == ["BIGINT", "UUID", "TIME", "JSON"], table
+
+
+def test_a_drivers_time_or_uuid_finds_the_one_that_was_loaded(cluster):
+    with postgres(cluster, cluster.token) as db:
+        for test, value in [
+            ("opens = %s", "12:30:00+02"),
+            ("opens = %s", datetime.time(12, 30)),
+            ("id = %t", uuid.UUID(KEY)),
+            ("id = %b", uuid.UUID(KEY)),
+            ("id = ANY(%s)", [uuid.UUID(KEY), *(uuid.UUID(int=n) for n in range(200))]),
+        ]:
+            assert db.execute(f"SELECT COUNT(*) FROM docks WHERE {test}", [value]).fetchall() == [(1,)], test
+
+
+def test_N12_nothing_is_rounded_to_a_numeric_with_no_precision(cluster):
+    cluster.sql("CREATE TABLE rates (bare NUMERIC, fine DECIMAL(12, 6))")
+    rate, short = decimal.Decimal("1.234567"), decimal.Decimal("1.1")
+    with postgres(cluster, cluster.token) as db:
+        for value in [short, str(short), float(short)]:
+            db.execute("INSERT INTO rates VALUES (%s, %s)", [value, rate])
+        for sql, values in [
+            *(("INSERT INTO rates (bare) VALUES (%s)", [value]) for value in [rate, str(rate), float(rate)]),
+            ("INSERT INTO rates (fine) VALUES (%s::NUMERIC)", [rate]),
+            ("INSERT INTO rates (fine) VALUES (1.234567::NUMERIC)", []),
+            ("SELECT * FROM rates WHERE fine = %s::NUMERIC", [rate]),
+            ("UPDATE rates SET bare = fine", []),
+        ]:
+            with pytest.raises(psycopg.Error, match="three places"):
+                db.execute(sql, values)
+        assert db.execute("SELECT * FROM rates").fetchall() == [(short, rate)] * 3
+
+
+def test_N16_a_float_column_rounds_a_fraction_but_changes_no_whole_part(cluster, tmp_path):
+    cluster.sql("CREATE TABLE floats (x FLOAT)")
+    kept = ["0.1", "0.999999999", "16777216.25", "1e20", "1.00000002e20", "3.4028235e38"]
+    for value in [*kept, "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
+        (file := tmp_path / f"x{value}.csv").write_text(f"x\n{value}\n")
+        assert (cluster.run("load", "floats", file, check=False).returncode == 0) == (value in kept), value
+    assert count(cluster, "floats") == len(kept)
