@@ -10,7 +10,7 @@ use ballpark_error::{Error, Result};
 use tokio::time::sleep;
 
 use crate::follower::{Follower, aside};
-use crate::history::{History, Lasting, decode, encode, nonce_of};
+use crate::history::{History, Lasting, decode, encode, encode_checkpoint, nonce_of};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, Tail};
@@ -481,7 +481,7 @@ impl Catalog {
 
 /// With its version.
 fn checkpoint_record(signer: &Signer, snapshot: &Snapshot, lasting: &Lasting) -> Result<(u64, Vec<u8>)> {
-    let record = signer.signed_record(Place::Checkpoint(snapshot.version), &encode(&(snapshot, lasting))?)?;
+    let record = signer.signed_record(Place::Checkpoint(snapshot.version), &encode_checkpoint(snapshot, lasting)?)?;
     Ok((snapshot.version, record))
 }
 

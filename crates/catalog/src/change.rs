@@ -12,7 +12,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, RestoredReceipt, Snapshot,
+    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Refresh, ReplicaSet, RestoredReceipt, Snapshot,
     Stored, Table, View, Worker,
 };
 
@@ -125,6 +125,22 @@ pub enum Change {
         #[serde(deserialize_with = "crate::history::if_present")]
         former: Option<Definition>,
     },
+    /// Begins a change of the workers that replicate the log. It takes the place of any earlier proposal.
+    ProposeReplicas(ReplicaSet),
+    /// Ends that change. `proposal` is the version that began it, which must be on a write quorum of both sets.
+    AdoptReplicas {
+        proposal: u64,
+    },
+    /// Keeps a file of the query history for a coordinator that is stopping, until another can load it.
+    StashHistory {
+        id: u128,
+        #[serde(with = "serde_bytes")]
+        lines: Vec<u8>,
+    },
+    /// Forgets such a file, which has been loaded.
+    DropStashedHistory {
+        id: u128,
+    },
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -222,6 +238,17 @@ impl Snapshot {
             Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Receipts { .. } => {}
+            Change::ProposeReplicas(set) => {
+                Arc::make_mut(&mut self.replicas).proposal = Some(Proposal { version: self.version, set: set.clone() })
+            }
+            Change::AdoptReplicas { .. } => {
+                let replicas = Arc::make_mut(&mut self.replicas);
+                if let Some(proposal) = replicas.proposal.take() {
+                    replicas.current = proposal.set;
+                }
+            }
+            Change::StashHistory { id, lines } => drop(self.stashed_history.insert(*id, lines[..].into())),
+            Change::DropStashedHistory { id } => drop(self.stashed_history.remove(id)),
             Change::Sweep { horizon } => self.horizon = self.horizon.max(*horizon),
             Change::Join(workers) => self.join(workers),
             Change::Retire { worker } => {

@@ -22,8 +22,8 @@ use crate::mirror::Lineage;
 use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 14;
-/// Later formats have only added kinds of entry, so records of this one are still read.
+const FORMAT: u32 = 15;
+/// Later formats have only added kinds of entry, and fields at the end of a checkpoint, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
 #[derive(Serialize, Deserialize)]
@@ -451,7 +451,7 @@ impl History {
     /// This history, and what has been read from the log since.
     pub(crate) fn followed_by(&self, tail: &Tail) -> Result<Self> {
         let mut history = match tail.checkpoint.as_ref().filter(|_| tail.oldest > self.latest().version) {
-            Some(bytes) => decode(bytes).map(|(snapshot, lasting)| Self::starting_at(snapshot, lasting))?,
+            Some(bytes) => decode_checkpoint(bytes).map(|(snapshot, lasting)| Self::starting_at(snapshot.into(), lasting))?,
             None => self.clone(),
         };
         for (version, bytes) in &tail.entries {
@@ -612,6 +612,18 @@ pub(crate) fn record_of(body: &[u8]) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
     postcard::from_bytes(verified(record)?).map_err(Error::bug)
+}
+
+pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
+    encode(&(snapshot, lasting, &snapshot.replicas, &snapshot.stashed_history))
+}
+
+fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
+    if record.first_chunk().is_some_and(|format| u32::from_le_bytes(*format) < 15) {
+        return decode(record);
+    }
+    let (snapshot, lasting, replicas, stashed_history) = decode(record)?;
+    Ok((Snapshot { replicas, stashed_history, ..snapshot }, lasting))
 }
 
 /// The record's value, still encoded.

@@ -13,7 +13,7 @@
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
-//! - `signature`: why that copy can be believed.
+//! - `replicas`: which workers keep such a copy, and `signature`: why it can be believed.
 
 mod access;
 mod catalog;
@@ -25,6 +25,7 @@ mod mirror;
 mod partition;
 mod placement;
 mod projection;
+mod replicas;
 mod revision;
 mod rules;
 mod segments;
@@ -48,6 +49,7 @@ pub use partition::SegmentList;
 pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };
+pub use replicas::{Proposal, ReplicaSet, Replicas};
 pub use revision::{
     Correction, MOST_NAME_BYTES, Provenance, Publication, Revision, Swap, is_staged_by_a_load, is_staging,
     require_table_name, staged_for, staging_name,

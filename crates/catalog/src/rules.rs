@@ -74,8 +74,15 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Retire { worker } => can_retire(now, named(now, worker)?),
         Change::Grow { partitions } => can_grow(now, *partitions),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
+        Change::AdoptReplicas { proposal } => match &now.replicas.proposal {
+            Some(latest) if latest.version == *proposal => Ok(()),
+            _ => Err(Error::transient("conflict", "another coordinator has changed the catalog's replica set")),
+        },
         Change::Found { .. }
         | Change::Receipts { .. }
+        | Change::ProposeReplicas(_)
+        | Change::StashHistory { .. }
+        | Change::DropStashedHistory { .. }
         | Change::DropView { .. }
         | Change::Sweep { .. }
         | Change::Join(_)
@@ -206,7 +213,7 @@ fn can_grow(now: &Snapshot, partitions: u32) -> Result<()> {
 }
 
 fn can_remove(now: &Snapshot, worker: &Worker) -> Result<()> {
-    if !worker.retiring || now.segments().any(|stored| stored.holders.contains(&worker.name)) {
+    if !worker.retiring || now.replicas.has_member(&worker.name) || now.segments().any(|stored| stored.holders.contains(&worker.name)) {
         return Err(Error::transient("conflict", format!("{} has not finished retiring", worker.name)));
     }
     Ok(())

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Access, Definition, Holder, Projection, Provenance, Segments, View, Viewpoint};
+use crate::{Access, Definition, Holder, Projection, Provenance, Replicas, Segments, View, Viewpoint};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -30,6 +30,12 @@ pub struct Snapshot {
     pub horizon: u64,
     pub placement: Arc<Placement>,
     pub access: Arc<Access>,
+    /// A checkpoint stores this at its end, since earlier formats lack it.
+    #[serde(skip)]
+    pub replicas: Arc<Replicas>,
+    /// Files of the query history that stopped coordinators could not load, by id. They are stored like `replicas`.
+    #[serde(skip)]
+    pub stashed_history: OrdMap<u128, Arc<[u8]>>,
     /// Present while a user's statement is planned on it.
     #[serde(skip)]
     pub viewpoint: Option<Viewpoint>,

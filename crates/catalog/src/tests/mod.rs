@@ -3,6 +3,7 @@
 mod commits;
 mod embedded;
 mod placement;
+mod replicas;
 mod segments;
 
 use crate::Worker;

@@ -273,6 +273,7 @@ impl<F: Fleet> Steward<'_, F> {
                 || seen.taken.is_none()
                 || seen.unlisted.keys().any(|id| history.contains(id));
             (is_away || !may_have_some)
+                && !snapshot.replicas.has_member(&worker.name)
                 && snapshot.segments().all(|stored| !stored.holders.contains(&worker.name))
         };
         let retiring = snapshot.workers.values().filter(|worker| worker.retiring);

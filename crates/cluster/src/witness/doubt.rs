@@ -355,8 +355,10 @@ impl Coordinator {
     /// A coordinator that was added during a lapse is lost with its changes, so only a mirror can tell of it.
     async fn ask_witnesses(&self) {
         let snapshot = self.catalog.known();
-        let witnesses = snapshot.homes_among(PARTITION, |worker| !self.peers.is_silent(&worker.address));
-        let asking: FuturesUnordered<_> = witnesses.into_iter().map(|witness| self.hear(witness)).collect();
+        let answers = |worker: &Worker| !self.peers.is_silent(&worker.address);
+        let members = snapshot.workers.values().filter(|it| snapshot.replicas.has_member(&it.name));
+        let witnesses = members.chain(snapshot.homes_among(PARTITION, answers)).unique_by(|it| &it.name);
+        let asking: FuturesUnordered<_> = witnesses.map(|witness| self.hear(witness)).collect();
         let _ = timeout(LAPSE, asking.count()).await;
     }
 
@@ -509,14 +511,13 @@ fn without_workers(has_lost_data: bool) -> Error {
     Error::transient("no_workers", message)
 }
 
-fn names_of_unheard(hearing: &Hearing, snapshot: &Snapshot) -> String {
-    let unheard = hearing.unheard(snapshot);
+fn names_of(unheard: &[&Worker]) -> String {
     let more = if unheard.len() > MOST_NAMED { " and others" } else { "" };
     unheard.iter().take(MOST_NAMED).map(|worker| &worker.name).join(", ") + more
 }
 
 fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
-    let names = names_of_unheard(hearing, snapshot);
+    let names = names_of(&hearing.unheard(snapshot));
     let names = if names.is_empty() { "any worker that has joined since" } else { &names };
     let message = format!(
         "the catalog was rolled back, and lacks changes that were acknowledged, up to snapshot {version}; start {names}, \
@@ -526,7 +527,7 @@ fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
 }
 
 fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
-    let names = names_of_unheard(hearing, snapshot);
+    let names = names_of(&hearing.awaited(snapshot));
     let message = format!(
         "this coordinator cannot tell that the catalog is current until more workers answer; start {names} with this same release, \
          or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"

@@ -1,19 +1,19 @@
 //! Which workers a coordinator has heard from since it last doubted the catalog, and whether that is enough.
 //!
-//! Any two hosts may have been the witnesses, so it is *certain* that the catalog lacks nothing once all hosts
-//! but one have answered. With more down it cannot be, though every partition may have a copy in reach: a healthy
-//! catalog then looks just like one that has lost what only those hosts know.
+//! It is *certain* that the catalog lacks nothing once the witnesses that have not answered are fewer than a write quorum.
+//! With more down it cannot be, though every partition may have a copy in reach: a healthy catalog then looks just like
+//! one that has lost what only those witnesses know.
 //!
 //! A worker that was down while others joined does not know of them. So a log that is known to have lost entries is not
 //! believed on the word of one host, though it lists only one more.
 //!
-//! Even then it gives the last host a moment. A worker's disk may be as old as the catalog's, as when they share
+//! Even then it gives the other workers a moment. A worker's disk may be as old as the catalog's, as when they share
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ballpark_catalog::{Snapshot, Worker};
+use ballpark_catalog::{ReplicaSet, Snapshot, Worker};
 
 use super::usual_witnesses;
 
@@ -59,51 +59,111 @@ impl Hearing {
         snapshot.workers.values().filter(|it| !it.retiring && self.word_of(it).is_none()).collect()
     }
 
-    /// Those with another disk or a copy of their own, and usual witnesses with no mirror. Their word counts for nothing.
-    fn forgetful<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        let mut forgetful = usual_witnesses(snapshot);
-        forgetful.retain(|home| self.word_of(home).is_some_and(|word| !word.has_mirror));
-        let is_wiped = |worker: &&Worker| {
-            self.word_of(worker).is_some_and(|word| word.is_copy || word.disk != worker.disk)
-        };
-        forgetful.extend(snapshot.workers.values().filter(|worker| !worker.retiring).filter(is_wiped));
-        forgetful
+    /// The workers for an operator to start: the unheard members if the log names any, and otherwise all the unheard.
+    pub fn awaited<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
+        let is_awaited = |it: &&Worker| snapshot.replicas.has_member(&it.name) && self.word_of(it).is_none();
+        let members: Vec<_> = snapshot.workers.values().filter(is_awaited).collect();
+        if members.is_empty() || snapshot.replicas.spans_all_hosts() { self.unheard(snapshot) } else { members }
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
     pub fn patience(&self, snapshot: &Snapshot, has_lost_entries: bool) -> Option<Duration> {
-        let unheard = self.unheard(snapshot);
-        if unheard.is_empty() {
+        if self.unheard(snapshot).is_empty() && self.awaited(snapshot).is_empty() {
             return Some(Duration::ZERO);
         }
-        let hosts: HashSet<_> =
-            unheard.into_iter().chain(self.forgetful(snapshot)).map(|it| &it.host).collect();
+        let usual = usual_witnesses(snapshot);
+        let vouches = |worker: &Worker| {
+            self.word_of(worker).is_some_and(|word| {
+                !word.is_copy && word.disk == worker.disk && (word.has_mirror || !usual.contains(&worker))
+            })
+        };
         let staying = snapshot.workers.values().filter(|it| !it.retiring);
-        let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !hosts.contains(host)).collect();
-        let is_enough = hosts.len() < snapshot.hosts_needed() && (heard.len() > 1 || !has_lost_entries);
-        is_enough.then_some(PATIENCE)
+        let lacking: HashSet<_> = staying.clone().filter(|it| !vouches(it)).map(|it| &it.host).collect();
+        let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !lacking.contains(host)).collect();
+        let has_read_quorum = |set: &ReplicaSet| match set {
+            ReplicaSet::AllHosts => lacking.len() < set.write_quorum(snapshot) && (heard.len() > 1 || !has_lost_entries),
+            ReplicaSet::Members(members) => {
+                let lacking = members.iter().filter(|name| !snapshot.workers.get(*name).is_some_and(vouches));
+                lacking.count() < set.write_quorum(snapshot)
+            }
+        };
+        snapshot.replicas.sets().all(has_read_quorum).then_some(PATIENCE)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use ballpark_catalog::{Backend, Catalog, Change, Settings};
 
     use super::*;
+    use crate::witness::quorum;
+
+    fn worker(name: String) -> Worker {
+        Worker { host: name.clone(), address: name.clone(), disk: name.clone(), name, joined: 0, retiring: false }
+    }
+
+    fn propose(snapshot: &Snapshot, members: Range<u32>) -> Snapshot {
+        snapshot.after(&Change::ProposeReplicas(ReplicaSet::Members(members.map(|n| n.to_string()).collect())))
+    }
+
+    fn adopt(snapshot: &Snapshot) -> Snapshot {
+        snapshot.after(&Change::AdoptReplicas { proposal: snapshot.version })
+    }
+
+    /// Its workers are named by their numbers.
+    fn cluster(hosts: u32) -> Snapshot {
+        let found = Change::Found { cluster: 1, secret: [0; 32], partitions: 2, copies: 3 };
+        Snapshot::default().after(&found).after(&Change::Join((0..hosts).map(|n| worker(n.to_string())).collect()))
+    }
+
+    fn number(worker: &Worker) -> u32 {
+        worker.name.parse().unwrap()
+    }
+
+    fn is_read_quorum(snapshot: &Snapshot, answers: impl Fn(&Worker) -> bool) -> bool {
+        let mut hearing = Hearing::default();
+        for worker in snapshot.workers.values().filter(|it| answers(it)) {
+            hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror: true, is_copy: false });
+        }
+        hearing.patience(snapshot, true).is_some()
+    }
+
+    #[test]
+    fn four_members_are_a_quorum_however_large_the_cluster() {
+        let snapshot = adopt(&propose(&cluster(400), 0..7));
+        for (up, is_quorum) in [(0..4, true), (3..7, true), (4..400, false)] {
+            let is_up = |worker: &Worker| up.contains(&number(worker));
+            assert_eq!(is_read_quorum(&snapshot, is_up), is_quorum);
+            assert_eq!(quorum::witnesses(&snapshot, is_up).is_some(), is_quorum);
+        }
+    }
+
+    /// A writer can be ahead of a reader by an adoption and a proposal, with no write quorum needed in between.
+    #[test]
+    fn every_read_quorum_meets_every_write_quorum_while_the_replica_set_changes() {
+        let mut log = vec![cluster(10)];
+        for members in [0..7, 3..10, 0..6, 6..9] {
+            log.push(propose(log.last().unwrap(), members));
+            log.push(adopt(log.last().unwrap()));
+        }
+        for (at, reader) in log.iter().enumerate() {
+            let ahead = if reader.replicas.proposal.is_some() { 2 } else { 1 };
+            for (writer, up) in itertools::iproduct!(log[at..].iter().take(1 + ahead), 0..1u32 << 10) {
+                if let Some(written) = quorum::witnesses(writer, |worker| up >> number(worker) & 1 == 1) {
+                    assert!(!is_read_quorum(reader, |worker| !written.contains(&worker)), "{at}: {up:b}");
+                }
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_witness_that_has_lost_its_mirror_does_not_vouch_for_the_catalog() {
         let dir = tempfile::tempdir().unwrap();
         let (backend, settings) =
             (Backend::Embedded(dir.path().into()), Settings { partitions: 2, copies: 3 });
-        let workers = ["a", "b", "c"].map(String::from).map(|name| Worker {
-            host: name.clone(),
-            address: name.clone(),
-            disk: name.clone(),
-            name,
-            joined: 0,
-            retiring: false,
-        });
+        let workers = ["a", "b", "c"].map(String::from).map(worker);
         let catalog = Catalog::open(&backend, settings).await.unwrap();
         let snapshot = catalog.commit(Change::Join(workers.to_vec())).await.unwrap();
         let patience = |mirrors: &[bool]| {

@@ -1,10 +1,35 @@
 //! Keeping the catalog's log on the workers too, so that a catalog on an old disk catches up before it answers.
 //!
-//! The *witnesses* are the homes of the first partition, or whoever stands in for them. Each keeps a mirror of
-//! the log. No change but one of layout is acknowledged, and no file swept, before its entry is synced on as many
-//! hosts as a segment must be. A catalog from before some workers joined would not know to ask those, so their
-//! joining is also mirrored on as many of the earlier ones.
+//! The *witnesses* are the workers of the catalog's replica set, and each keeps a mirror of the log. No change but one of
+//! layout is acknowledged, and no file swept, before its entry is synced on a *write quorum* of them. A coordinator that
+//! doubts the catalog catches up with a *read quorum*: so many witnesses that the others are less than a write quorum.
 //!
+//! | Hosts | Replica set | Write quorum | Read quorum |
+//! |---|---|---|---|
+//! | Up to four | Every host. The homes of the first partition are tried first. | Two hosts | All hosts but one |
+//! | Five or more | Up to seven members, which the log names. Those that stay down are replaced. | Four of seven | Four of seven |
+//!
+//! # Why no acknowledged change is missed
+//!
+//! Let the catalog be rolled back to version `v`, though a later version was acknowledged. It is enough to show that every
+//! read quorum of the replica sets at `v` has a mirror that goes beyond `v`. The coordinator adds that mirror's entries to
+//! the log and judges its quorum again by the newer snapshot, so it cannot stop before it has the acknowledged version.
+//!
+//! 1. If no replica set was adopted between `v` and the snapshot by which the writer chose its quorum, both have the same
+//!    current set. The change is on a write quorum of that set, which shares a witness with every read quorum.
+//! 2. Otherwise, take the first adoption after `v`. If its proposal also came after `v`, then that proposal was on a write
+//!    quorum of the set that is current at `v` before it was adopted.
+//! 3. If the proposal is in the snapshot at `v`, the reader needs a read quorum of the proposed set as well. That set is
+//!    current after the adoption, so the first or the second case applies to it.
+//!
+//! While the replica set is every host, a worker that joins changes it without a proposal. So that entry is also mirrored on
+//! two of the earlier hosts. A witness whose disk is new or a copy, or that has no mirror, counts towards no read quorum.
+//!
+//! The argument assumes that a witness is not rolled back unseen together with the catalog, which `marks` guards against.
+//! It also yields to the operator in two cases, since lost machines could otherwise never be replaced: a worker may join
+//! while the earlier hosts are down, and a set of which most members have been retired needs only as many as stay.
+//!
+//! - `quorum`: whom a change is sent to, and `reconfigure`: replacing the members that are down.
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that.
 //! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
@@ -14,6 +39,8 @@ mod announce;
 mod doubt;
 mod hearing;
 mod marks;
+mod quorum;
+mod reconfigure;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -25,6 +52,7 @@ use ballpark_catalog::{Change, Excerpt, Reach, Snapshot, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -92,7 +120,7 @@ impl Request for ToWorker<DiscardMirror> {
 
 /// Those that it would be if every worker were up.
 fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
-    snapshot.homes_among(PARTITION, |_| true)
+    quorum::witnesses(snapshot, |_| true).unwrap_or_default()
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
@@ -147,6 +175,7 @@ impl<T> ToWorker<T> {
 pub(crate) struct Witnesses {
     /// By the worker's name and start.
     reaches: Mutex<HashMap<(String, u64), Reach>>,
+    outages: reconfigure::Outages,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
     /// The last version that has been sent to the witnesses, whether or not they took it.
@@ -312,7 +341,7 @@ impl Coordinator {
         self.witnesses.offered.send_modify(|offered| *offered = version.max(*offered));
     }
 
-    /// Has the witnesses mirror the log as far as `version`. One that fails is replaced by the next host in line.
+    /// Has the witnesses mirror the log as far as `version`. Those that fail are left out, if a write quorum remains.
     pub(crate) async fn witness(&self, version: u64) -> Result<()> {
         self.mirror(0..=version).await?;
         self.witnesses.witnessed.fetch_max(version, Relaxed);
@@ -320,15 +349,17 @@ impl Coordinator {
     }
 
     /// The same for the whole log, and has them drop the entries that a checkpoint has replaced. That takes sending
-    /// the checkpoint, which is as large as the catalog, so it is upkeep's work and no load's.
-    pub(crate) async fn tend_mirrors(&self) -> Result<()> {
-        self.mirror(self.catalog.oldest()..=self.catalog.known().version).await
+    /// the checkpoint, which is as large as the catalog, so it is upkeep's work and no load's. So is replacing the witnesses
+    /// that have been down for as long as `away_after`.
+    pub(crate) async fn tend_mirrors(&self, away_after: Duration) -> Result<()> {
+        let mirrored = self.mirror(self.catalog.oldest()..=self.catalog.known().version).await;
+        self.reconfigure_replicas(away_after).await.and(mirrored)
     }
 
     async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
         let snapshot = self.catalog.known();
         let mut earlier = self.catalog.before_workers_joined(self.witnesses.handed_over.load(Relaxed));
-        earlier.retain(|before| before.version < snapshot.version);
+        earlier.retain(|before| before.version < snapshot.version && before.replicas.spans_all_hosts());
         let last_joining = earlier.last().map_or(0, |before| before.version + 1);
         let versions = *versions.start()..=last_joining.max(*versions.end());
         let mut failures = HashMap::<&str, Error>::new();
@@ -336,14 +367,15 @@ impl Coordinator {
             let can = |worker: &Worker| {
                 !failures.contains_key(&*worker.name) && !self.peers.is_silent(&worker.address)
             };
-            let mut witnesses = snapshot.homes_among(PARTITION, can);
-            if witnesses.len() < snapshot.hosts_needed() {
-                let message = "too few hosts can keep the catalog's log; see `ballpark status`";
-                let cause = failures.into_values().next();
-                return Err(
-                    cause.map_or(Error::transient("too_few_copies", message), |cause| cause.during(message))
-                );
-            }
+            let Some(mut witnesses) = quorum::witnesses(&snapshot, can) else {
+                let missing = usual_witnesses(&snapshot).into_iter().filter(|worker| !can(worker));
+                let missing = missing.map(|worker| &worker.name).join(", ");
+                let message = format!("too few hosts can keep the catalog's log without {missing}; see `ballpark status`");
+                return Err(match failures.into_values().next() {
+                    Some(cause) => cause.during(message),
+                    None => Error::transient("too_few_copies", message),
+                });
+            };
             // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
             let mut is_handed_over = true;
             for before in &earlier {
@@ -351,6 +383,9 @@ impl Coordinator {
             }
             let outcomes =
                 join_all(witnesses.iter().map(|worker| self.mirror_on(worker, versions.clone()))).await;
+            for (worker, outcome) in witnesses.iter().zip(&outcomes) {
+                self.witnesses.outages.note(worker, outcome.is_err());
+            }
             if outcomes.iter().all(Result::is_ok) {
                 if is_handed_over {
                     self.witnesses.handed_over.fetch_max(snapshot.version, Relaxed);

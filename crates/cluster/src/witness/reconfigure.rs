@@ -1,0 +1,70 @@
+//! Keeping the catalog's replica set on workers that are up, so that failures do not add up to the loss of its quorum.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{Change, Worker};
+use ballpark_error::Result;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::Coordinator;
+
+/// A worker whose mirror last failed so long ago may become a member again.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+
+/// The workers that could not be sent the log when that was last tried, by name.
+#[derive(Default)]
+pub(super) struct Outages(Mutex<HashMap<String, Outage>>);
+
+struct Outage {
+    began: Instant,
+    last_seen: Instant,
+}
+
+impl Outages {
+    pub fn note(&self, worker: &Worker, has_failed: bool) {
+        let (mut outages, now) = (self.recent(), Instant::now());
+        if has_failed {
+            outages.entry(worker.name.clone()).or_insert(Outage { began: now, last_seen: now }).last_seen = now;
+        } else {
+            outages.remove(&worker.name);
+        }
+    }
+
+    fn length(&self, worker: &Worker) -> Option<Duration> {
+        self.recent().get(&worker.name).map(|outage| outage.last_seen - outage.began)
+    }
+
+    fn recent(&self) -> MutexGuard<'_, HashMap<String, Outage>> {
+        let mut outages = self.0.lock();
+        outages.retain(|_, outage| outage.last_seen.elapsed() < FORGOTTEN_AFTER);
+        outages
+    }
+}
+
+impl Coordinator {
+    /// Replaces the members that are retiring, or that have been silent or failing for as long as `away_after`.
+    pub(super) async fn reconfigure_replicas(&self, away_after: Duration) -> Result<()> {
+        let (mut snapshot, outages) = (self.catalog.known(), &self.witnesses.outages);
+        let is_member = |worker: &Worker| snapshot.replicas.has_member(&worker.name);
+        let is_silent = |worker: &Worker| self.peers.is_silent(&worker.address);
+        for member in snapshot.workers.values().filter(|worker| is_member(worker) && is_silent(worker)) {
+            outages.note(member, true);
+        }
+        let is_up = |worker: &Worker| !is_silent(worker) && outages.length(worker).is_none();
+        let wanted = snapshot.wanted_replicas(|worker| {
+            is_up(worker) || is_member(worker) && outages.length(worker) < Some(away_after)
+        });
+        // A leader that is cut off could not have its proposal adopted, and would only make quorums harder for the others.
+        let has_quorum = super::quorum::targets(&snapshot.replicas.current, &snapshot, is_up).is_some();
+        if has_quorum && wanted != *snapshot.replicas.newest() {
+            snapshot = self.catalog.commit(Change::ProposeReplicas(wanted)).await?;
+        }
+        if let Some(proposal) = &snapshot.replicas.proposal {
+            self.witness(proposal.version).await?;
+            self.catalog.commit(Change::AdoptReplicas { proposal: proposal.version }).await?;
+            tracing::info!(replicas = ?proposal.set, "the catalog has a new replica set");
+        }
+        Ok(())
+    }
+}
