@@ -8,6 +8,7 @@
 //! memory fails first, and small ones carry on. Deliberately not done: counting allocations, which would tax
 //! every one of them and still not see the other programs on the machine.
 
+mod cgroup;
 mod columns;
 mod overseer;
 mod system;
@@ -60,9 +61,10 @@ pub fn limit_to(bytes: usize) {
     LIMIT.get_or_init(|| bytes);
 }
 
-/// The bytes that this process may have: its machine's, its container's, or its own limit.
+/// The bytes that this process may have: its machine's, its control group's, or its own limit.
 pub fn total() -> usize {
-    let limits = || [system::machine_total(), system::container_total(), LIMIT.get().copied()];
+    let limits =
+        || [system::machine_total(), cgroup::limits().map(|limit| limit.total).min(), LIMIT.get().copied()];
     *TOTAL.get_or_init(|| limits().into_iter().flatten().min().unwrap_or(4 << 30))
 }
 
@@ -196,9 +198,9 @@ fn needed(total: usize, grown: usize, coming: usize) -> usize {
 /// A limit counts mapped files too, so an eighth of it is left for the program itself and the pages being read.
 fn free(held: usize) -> usize {
     let under = |limit: usize, held: usize| (limit - limit / 8).saturating_sub(held);
-    let in_container = || Some(under(system::container_total()?, system::container_held()?));
+    let in_cgroups = cgroup::limits().map(|limit| under(limit.total, limit.held)).min();
     let own = LIMIT.get().map(|&limit| under(limit, held));
-    [system::machine_free(), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
+    [system::machine_free(), in_cgroups, own].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
 /// Has the allocator keep what is freed until [`give_back`] is called, and not choose a moment of its own.

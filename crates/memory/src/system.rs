@@ -1,6 +1,7 @@
 //! What Linux says of memory. Any other system says nothing, and so refuses nothing.
 
 use std::fs::read_to_string;
+use std::path::Path;
 
 use nix::unistd::{SysconfVar, sysconf};
 
@@ -20,15 +21,7 @@ pub fn machine_free() -> Option<usize> {
     field("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10)
 }
 
-pub fn container_total() -> Option<usize> {
-    field("/sys/fs/cgroup/memory.max", "")
-}
-
-pub fn container_held() -> Option<usize> {
-    field("/sys/fs/cgroup/memory.stat", "anon ")
-}
-
-fn field(file: &str, name: &str) -> Option<usize> {
+pub fn field(file: impl AsRef<Path>, name: &str) -> Option<usize> {
     let text = read_to_string(file).ok()?;
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }
