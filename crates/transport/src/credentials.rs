@@ -182,7 +182,7 @@ fn issue(hosts: &[String]) -> Result<[(&'static str, String); 3], rcgen::Error> 
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate_for(&PKCS_ED25519)?)?;
 
-    let names = [Credentials::NAME, "localhost", "127.0.0.1"].map(String::from);
+    let names = [Credentials::NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
     let mut node = CertificateParams::new([&names, hosts].concat())?;
     node.distinguished_name.push(DnType::CommonName, Credentials::NAME);
     node.key_usages = vec![KeyUsagePurpose::DigitalSignature];

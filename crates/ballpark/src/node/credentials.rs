@@ -54,7 +54,9 @@ impl CredentialsCommand {
 
     pub fn generate(&self) -> Result<FirstTokens> {
         Credentials::generate(&self.dir)?;
-        Credentials::generate_for(self.dir.join(CATALOG_FOLDER), &self.catalog_hosts)?;
+        let hosts =
+            Vec::from_iter(self.catalog_hosts.iter().map(|host| host.trim_matches(['[', ']']).into()));
+        Credentials::generate_for(self.dir.join(CATALOG_FOLDER), &hosts)?;
         let mut authorities =
             OpenOptions::new().append(true).open(self.dir.join(Credentials::AUTHORITY_FILE))?;
         authorities.write_all(&fs::read(self.dir.join(CATALOG_FOLDER).join(Credentials::AUTHORITY_FILE))?)?;

@@ -78,7 +78,10 @@ pub struct EtcdAccess {
 impl EtcdAccess {
     /// A client of one member. It connects when first used, and again whenever it must.
     pub async fn client(&self, member: &str) -> Result<Client> {
+        // The library would take the brackets of an IPv6 address for part of the name in the certificate.
+        let host = member.rsplit_once(':').map_or(member, |(host, _)| host).trim_matches(['[', ']']);
         let tls = TlsOptions::new()
+            .domain_name(host)
             .ca_certificate(Certificate::from_pem(&self.authority))
             .identity(Identity::from_pem(&self.certificate, &self.key));
         let options = ConnectOptions::new()

@@ -9,12 +9,14 @@
 //! - **Without a quorum**, it waits until it can see every member. Those waiting compare their logs and
 //!   start longest first, until a majority runs. That majority includes the longest log of all, which
 //!   has every committed entry even if one disk lied. The rest then find a quorum.
-//! - **A disk on which etcd cannot start** counts as one with no log.
+//! - **A disk on which etcd cannot start** counts as one with no log. An etcd that refuses its settings ends the member
+//!   before its disk is judged.
 //! - **If every member is waiting and none has a log**, they found a new catalog.
 //!
 //! The price: with one member gone for good and another restarted, nothing starts until an operator
 //! vouches for the disk with `--trust-disk`.
 
+mod program;
 mod raft_log;
 mod standing;
 mod trial;
@@ -22,7 +24,7 @@ mod trial;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -37,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use self::program::{IMPOSSIBLE_FOLDER, Program, cannot_run, check_settings};
 use self::raft_log::{LogEnd, log_end};
 use self::standing::{Standing, next_standing};
 use super::credentials::CATALOG_FOLDER;
@@ -50,7 +53,8 @@ const TRY_DISK_EVERY: Duration = Duration::from_secs(5);
 pub struct MemberCommand {
     #[command(flatten)]
     node: NodeFlags,
-    /// Every member as NAME=HOST:PORT, with commas. Coordinators use PORT, and members also PORT+1
+    /// Every member as NAME=HOST:PORT, with commas, and an IPv6 address in brackets. Coordinators use PORT, and
+    /// members also PORT+1
     #[arg(long, env = "BALLPARK_MEMBERS", value_delimiter = ',', required = true)]
     members: Vec<Member>,
     /// The address to listen on, or ADDRESS:PORT if the port differs from the one that others use
@@ -80,14 +84,15 @@ impl FromStr for Member {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
             let (name, address) = text.split_once('=')?;
-            let (host, port) = address.rsplit_once(':')?;
+            let (host, port) =
+                address.rsplit_once(':').filter(|(host, _)| !host.contains(':') || host.starts_with('['))?;
             Some(Self {
                 name: name.into(),
                 host: host.into(),
                 port: port.parse().ok().filter(|&port| port < u16::MAX)?,
             })
         };
-        parse().ok_or("expected NAME=HOST:PORT")
+        parse().ok_or("expected NAME=HOST:PORT, or NAME=[ADDRESS]:PORT for IPv6")
     }
 }
 
@@ -96,8 +101,12 @@ impl Member {
         format!("{}:{}", self.host, self.port)
     }
 
+    fn peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.port + 1)
+    }
+
     fn peer_url(&self) -> String {
-        format!("https://{}:{}", self.host, self.port + 1)
+        format!("https://{}", self.peer_address())
     }
 }
 
@@ -124,15 +133,20 @@ impl MemberCommand {
         let me = self.members.iter().position(|member| member.name == self.node.name);
         let me =
             me.ok_or_else(|| Error::user("bad_settings", "--members must include this member's --name"))?;
-        let listening =
-            self.listen.parse().or(self.listen.parse().map(|ip: IpAddr| (ip, self.members[me].port).into()));
+        let listening = self.listen.parse().or(self
+            .listen
+            .trim_matches(['[', ']'])
+            .parse()
+            .map(|ip: IpAddr| (ip, self.members[me].port).into()));
         let listening =
             listening.map_err(|error| Error::user("bad_settings", format!("--listen: {error}")))?;
         let credentials = Credentials::load(self.node.credentials.join(CATALOG_FOLDER))?;
         // Found out now, and not after this member's data has been deleted.
-        Command::new(&self.etcd_program).arg("--version").output().map_err(|error| self.cannot_run(error))?;
+        let program = Program::find(&self.etcd_program)?;
+        check_settings(self.etcd(&program, IMPOSSIBLE_FOLDER.as_ref(), me, listening, None)).await?;
 
-        let log = if self.trust_disk { log_end(&self.etcd_dir())? } else { self.usable_log().await? };
+        let log =
+            if self.trust_disk { log_end(&self.etcd_dir())? } else { self.usable_log(&program).await? };
         let standing = Arc::new(Mutex::new(Standing::Waiting(log)));
         let told = standing.clone();
         let router = Router::new().call(move |AskStanding| std::future::ready(Ok(*told.lock())));
@@ -142,26 +156,18 @@ impl MemberCommand {
         } else {
             tokio::select! {
                 failed = router.serve(listen(listening)?, &credentials, std::future::pending()) => return failed,
-                joining = self.wait_for_turn(me, &standing, &peers) => joining?,
+                joining = self.wait_for_turn(&program, me, &standing, &peers) => joining?,
             }
         };
-        Err(self.cannot_run(self.etcd(me, listening, joining).exec()))
-    }
-
-    fn cannot_run(&self, error: std::io::Error) -> Error {
-        let program = self.etcd_program.display();
-        Error::user(
-            "no_etcd",
-            format!("cannot run {program}: {error}; install etcd (on Debian, etcd-server)"),
-        )
+        Err(cannot_run(&program.path, self.etcd(&program, &self.etcd_dir(), me, listening, joining).exec()))
     }
 
     fn etcd_dir(&self) -> PathBuf {
         self.node.data_dir.join("etcd")
     }
 
-    async fn usable_log(&self) -> Result<Option<LogEnd>> {
-        let (program, dir) = (&self.etcd_program, self.etcd_dir());
+    async fn usable_log(&self, program: &Program) -> Result<Option<LogEnd>> {
+        let dir = self.etcd_dir();
         let is_usable =
             log_end(&dir)?.is_some() && trial::can_start(program, &self.node.data_dir, &dir).await?;
         if is_usable { log_end(&dir) } else { Ok(None) }
@@ -170,6 +176,7 @@ impl MemberCommand {
     /// Returns when etcd may start: with the members to join as a stranger, or else on what the disk holds.
     async fn wait_for_turn(
         &self,
+        program: &Program,
         me: usize,
         standing: &Mutex<Standing>,
         peers: &Peers,
@@ -178,7 +185,7 @@ impl MemberCommand {
         let (mut logged, mut tried) = (Vec::new(), Instant::now());
         loop {
             if tried.elapsed() > TRY_DISK_EVERY && *standing.lock() == Standing::Waiting(None) {
-                let log = self.usable_log().await?;
+                let log = self.usable_log(program).await?;
                 (*standing.lock(), tried) = (Standing::Waiting(log), Instant::now());
             }
             let mut all = join_all(self.members.iter().map(|member| standing_of(member, peers))).await;
@@ -243,12 +250,19 @@ impl MemberCommand {
         Ok(self.members.iter().filter(is_in).cloned().collect())
     }
 
-    fn etcd(&self, me: usize, listening: SocketAddr, joining: Option<Vec<Member>>) -> Command {
+    fn etcd(
+        &self,
+        program: &Program,
+        dir: &Path,
+        me: usize,
+        listening: SocketAddr,
+        joining: Option<Vec<Member>>,
+    ) -> Command {
         let members = joining.as_ref().unwrap_or(&self.members);
         let members: Vec<_> =
             members.iter().map(|member| format!("{}={}", member.name, member.peer_url())).collect();
-        let mut etcd = Command::new(&self.etcd_program);
-        etcd.args(["--name", &self.node.name]).arg("--data-dir").arg(self.etcd_dir()).args([
+        let mut etcd = program.command();
+        etcd.args(["--name", &self.node.name]).arg("--data-dir").arg(dir).args([
             format!("--listen-client-urls=https://{listening}"),
             format!("--listen-peer-urls=https://{}", SocketAddr::new(listening.ip(), listening.port() + 1)),
             format!("--advertise-client-urls=https://{}", self.members[me].address()),
@@ -256,7 +270,6 @@ impl MemberCommand {
             format!("--initial-cluster={}", members.join(",")),
             format!("--initial-cluster-state={}", if joining.is_some() { "existing" } else { "new" }),
         ]);
-        etcd.args(ETCD_FLAGS);
         let folder = self.node.credentials.join(CATALOG_FOLDER);
         for link in ["", "peer-"] {
             etcd.arg(format!("--{link}client-cert-auth"));
@@ -268,27 +281,9 @@ impl MemberCommand {
     }
 }
 
-const ETCD_FLAGS: &[&str] = &[
-    // New queries wait while there is no leader.
-    "--heartbeat-interval=50",
-    "--election-timeout=500",
-    "--pre-vote",
-    // The check refuses a change of members for 5 s after any of them connects. `rejoin` has a quorum.
-    "--strict-reconfig-check=false",
-    // Ballpark keeps its own history, and never reads etcd's.
-    "--auto-compaction-mode=revision",
-    "--auto-compaction-retention=100",
-    "--snapshot-count=10000",
-    // The certificate proves membership. Behind a proxy or NAT, the sender's address would not match it.
-    "--experimental-peer-skip-client-san-verification",
-    "--enable-grpc-gateway=false",
-    "--logger=zap",
-    "--log-level=warn",
-];
-
 async fn standing_of(member: &Member, peers: &Peers) -> Standing {
     // Only etcd itself opens the second port.
-    if let Ok(Ok(_)) = timeout(PATIENCE, TcpStream::connect((member.host.as_str(), member.port + 1))).await {
+    if let Ok(Ok(_)) = timeout(PATIENCE, TcpStream::connect(member.peer_address())).await {
         return Standing::Running;
     }
     match timeout(PATIENCE, peers.call(&member.address(), &AskStanding)).await {

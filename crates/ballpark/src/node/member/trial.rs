@@ -13,7 +13,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use super::ETCD_FLAGS;
+use super::program::Program;
 
 /// What etcd logs once it has read its files.
 const HAS_STARTED: &str = "now serving";
@@ -24,13 +24,10 @@ const FAILS_WITHIN: Duration = Duration::from_secs(5);
 /// Sockets in the member's folder. etcd wants their names to have a port.
 const SOCKETS: [&str; 2] = ["trial:1", "trial:2"];
 
-pub async fn can_start(program: &Path, data_dir: &Path, etcd_dir: &Path) -> Result<bool> {
+pub async fn can_start(program: &Program, data_dir: &Path, etcd_dir: &Path) -> Result<bool> {
     let [clients, peers] = SOCKETS;
-    // It runs in another folder, where a relative path would mean something else.
-    let program =
-        if program.components().count() > 1 { std::path::absolute(program)? } else { program.into() };
-    let mut etcd = Command::new(program);
-    etcd.current_dir(data_dir).arg("--data-dir").arg(std::path::absolute(etcd_dir)?).args(ETCD_FLAGS).args([
+    let mut etcd = Command::from(program.command());
+    etcd.current_dir(data_dir).arg("--data-dir").arg(std::path::absolute(etcd_dir)?).args([
         format!("--listen-client-urls=unix://{clients}"),
         format!("--advertise-client-urls=unix://{clients}"),
         format!("--listen-peer-urls=unix://{peers}"),
@@ -68,7 +65,7 @@ mod tests {
     #[tokio::test]
     async fn a_file_system_with_no_sockets_is_not_taken_for_a_damaged_disk() {
         let dir = tempfile::tempdir().unwrap();
-        let etcd = dir.path().join("etcd");
+        let etcd = Program { path: dir.path().join("etcd"), version: semver::Version::new(3, 4, 0) };
         let cases =
             [("listen unix trial:2: bind: operation not supported", true), ("wal: crc mismatch", false)];
         for (complaint, starts) in cases {

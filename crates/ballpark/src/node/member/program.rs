@@ -1,0 +1,84 @@
+//! The etcd program: the flags that its release takes, and whether it will run with them.
+//!
+//! A member deletes its log when it rejoins, so whatever would keep etcd from starting must be found out before that.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use semver::Version;
+use tokio::time::timeout;
+
+const FLAGS: &[&str] = &[
+    // New queries wait while there is no leader.
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
+    "--pre-vote",
+    // The check refuses a change of members for 5 s after any of them connects. `rejoin` has a quorum.
+    "--strict-reconfig-check=false",
+    // Ballpark keeps its own history, and never reads etcd's.
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=100",
+    "--snapshot-count=10000",
+    "--enable-grpc-gateway=false",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+/// etcd has no dry run, but it checks all its flags and variables before it opens its folder. So if it fails on this one,
+/// which cannot exist, it has accepted them.
+pub const IMPOSSIBLE_FOLDER: &str = "/dev/null/etcd";
+const FAILED_ON_THE_FOLDER: &str = "not a directory";
+const ENDS_WITHIN: Duration = Duration::from_secs(30);
+
+pub struct Program {
+    pub path: PathBuf,
+    pub version: Version,
+}
+
+impl Program {
+    pub fn find(path: &Path) -> Result<Self> {
+        // A trial runs it in another folder, where a relative path would mean something else.
+        let path = if path.components().count() > 1 { std::path::absolute(path)? } else { path.into() };
+        let output =
+            Command::new(&path).arg("--version").output().map_err(|error| cannot_run(&path, error))?;
+        let version =
+            String::from_utf8_lossy(&output.stdout).split_whitespace().find_map(|word| word.parse().ok());
+        let version = version.ok_or_else(|| cannot_run(&path, "it does not tell its version"))?;
+        Ok(Self { path, version })
+    }
+
+    /// With the flags that every run has.
+    pub fn command(&self) -> Command {
+        let prefix = if (self.version.major, self.version.minor) < (3, 6) { "experimental-" } else { "" };
+        let mut etcd = Command::new(&self.path);
+        // The certificate proves membership. Behind a proxy or NAT, the sender's address would not match it.
+        etcd.args(FLAGS).arg(format!("--{prefix}peer-skip-client-san-verification"));
+        etcd
+    }
+}
+
+pub fn cannot_run(program: &Path, why: impl std::fmt::Display) -> Error {
+    let program = program.display();
+    Error::user("no_etcd", format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
+}
+
+/// Fails unless etcd accepts the flags of this command, whose folder is [`IMPOSSIBLE_FOLDER`], and its own variables.
+pub async fn check_settings(etcd: Command) -> Result<()> {
+    let refusal = |why: &str| {
+        let advice = "check etcd's release and its ETCD_ variables; this member's data has not been touched";
+        Err(Error::user("bad_settings", format!("etcd will not run as a catalog member: {why}; {advice}")))
+    };
+    if std::env::var_os("ETCD_CONFIG_FILE").is_some_and(|file| !file.is_empty()) {
+        return refusal("ETCD_CONFIG_FILE makes it ignore every flag");
+    }
+    let output = tokio::process::Command::from(etcd).kill_on_drop(true).output();
+    let Ok(output) = timeout(ENDS_WITHIN, output).await else {
+        return refusal("a check of its flags did not end");
+    };
+    match String::from_utf8_lossy(&output?.stderr) {
+        log if log.contains(FAILED_ON_THE_FOLDER) => Ok(()),
+        log => refusal(log.split("\nUsage:").next().unwrap_or_default().trim()),
+    }
+}
