@@ -10,10 +10,7 @@
 
 **Test.** `test_a_retention_with_no_unit_*` in tests/defects/test_remnants.py.
 
-**Cost.** That refusal. An earlier release's `restore` does not spell it out, and stops at such a table, so the runbook says to give the unit before the backup.
-
-**What is left.** That stop, which leaves out the later tables and all views. This release's `restore` brings the same backup back whole. No fix was tried: the server cannot tell that
-statement from a user's. `test_an_earlier_releases_restore_*` in `tests/defects/test_remnants.py` is expected to fail. It takes the unit off on the way, and so needs no earlier release.
+**Cost.** That refusal. An earlier release's `restore` does not spell the unit out, and stopped at such a table. It [is refused from the start](an-earlier-command-drops-load-ids.md) for another reason.
 
 **Who tried to break it.** A tester who did not write it restored such a retention from backups of both earlier releases, and that succeeded. But their own `restore`
 sends the bare number, and stops at that table.

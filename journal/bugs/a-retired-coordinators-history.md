@@ -17,8 +17,9 @@ A backup has only the rows that are in the table.
 **With no other running.** The rows stayed in its folder then, and were lost if it was retired. Now it loads whatever nobody takes, within the same 5 s and under the same
 names. So such a stop adds a version to the catalog. `test_a_coordinator_that_stops_last_*` and `test_an_only_coordinator_*` in `tests/defects/test_remnants.py` test it.
 
-**What is left.** If that load fails too, the rows stay in the folder for its next start, and its log says so. Nothing else has them then, and nothing can take them.
-`test_a_coordinator_that_stops_after_its_workers_*` is expected to fail.
+**With no table, or no workers.** What cannot be loaded is stashed in the catalog, up to 32 MiB, and the next coordinator to load the history takes it from there under
+the same id. Leaving the files on workers was weighed, and would not help when those stop first. If the catalog is down as well, no node is left that could
+take the rows. They stay in the folder for the next start, and the log says so.
 
 **Who tried to break it.** A tester who did not write it stopped one, two or all of three coordinators under load, also while the others were paused, and then
 retired one. Each of 2,414 answered queries was in the history once.
@@ -29,6 +30,6 @@ Another, who did not write the load at a first stop, stopped new clusters of one
 before.
 
 A coordinator was also made to load its rows before `query_history` exists. That worked, but a new cluster that had been stopped once then kept its own history in a restore, and left out the backup's.
-That is worse, and two tests of the cluster failed by it too. So it was undone, and that case of `test_an_only_coordinator_*` is expected to fail.
+That is worse, and two tests of the cluster failed by it too. So it was undone.
 
 A second engineer, who did not write it, queried and stopped new clusters of one, two and three coordinators, and then restored into them. Each had the backup's history.

@@ -6,7 +6,9 @@
 
 **Cause.** That command leaves out the fields of a backup that it does not know, and [the ids](../../crates/cluster/src/upkeep/backup.rs) are among them.
 
-**It is open.** That program cannot be changed, so all that a cluster can do is refuse it. That was weighed and not built: the host would then have no backup at all, where it now has every row,
-and the runbook's way across formats is a restore by the old command. This release's `restore` warns of a backup that has no ids, and the runbook says to replace the command.
+**Fix.** Both ways to a restore without ids are refused. The cluster knows the old `restore` by the id of its load. And `restore` refuses a backup that has no ids, unless it is
+given `--without-load-ids`. A warning was tried first, and a script does not read one.
 
-**Test.** `test_a_load_counts_once_after_a_backup_by_an_earlier_releases_command` in `tests/defects/test_remnants.py` is expected to fail. It takes those fields out by hand.
+The old `backup` is not refused. Its request is the same as that of the release after it, which keeps the ids, and a backup with every row is better than none.
+
+**Test.** `test_a_backup_or_a_restore_by_a_command_that_drops_load_ids_is_refused` in `tests/defects/test_remnants.py`. It imitates the old command.

@@ -8,9 +8,9 @@
 
 **Fix.** The command waits for as long as the coordinator that it asked is alive.
 
-**What is left.** One that is running is still retired, though the runbook says to stop it first. No fix was tried. It is listed again at its next start.
+A coordinator that answers is not retired, since nobody would tell it of changes or ask for its history. One that is paused or cut off cannot be told from one that has stopped.
 
-**Test.** `test_a_slow_retirement_*` in tests/defects/test_remnants.py. `test_a_coordinator_that_is_running_*` is expected to fail.
+**Test.** `test_a_slow_retirement_*` and `test_a_coordinator_that_is_running_*` in tests/defects/test_remnants.py.
 
 **Cost.** None.
 

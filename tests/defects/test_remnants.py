@@ -236,7 +236,7 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     expect(rows == [[1]], rows)
 
 
-@pytest.mark.parametrize("has_table", [True, pytest.param(False, marks=pytest.mark.xfail(raises=StillOpen))])
+@pytest.mark.parametrize("has_table", [True, False])
 def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     """One that replaces it has none of its files."""
     cluster = up("--workers 2")
@@ -252,42 +252,6 @@ def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     eventually(lambda: isinstance(ask(cluster, asked), list))
     rows = cluster.sql(asked)
     expect(rows == [[1]], rows)
-
-
-@pytest.mark.xfail(raises=StillOpen)
-def test_an_earlier_releases_restore_gets_past_a_retention_with_no_unit(up):
-    cluster = up("--workers 2")
-    cluster.load("a", "SELECT current_date AS day", "--time-column day")
-    cluster.load("b", "SELECT 1 AS x")
-    cluster.sql("ALTER TABLE a SET (retention = '7776000 seconds')")
-    cluster.run("backup", folder := cluster.folder / "backup")
-    cluster.sql("DROP TABLE a"), cluster.sql("DROP TABLE b")
-
-    class EarlierRelease(http.server.BaseHTTPRequestHandler):
-        """Passes a restore's requests on, with the number as bare as that release sends it."""
-
-        def do_GET(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            while "Transfer-Encoding" in self.headers and (chunk := self.rfile.read(int(self.rfile.readline(), 16) + 2)[:-2]):
-                body += chunk
-            if self.path == "/v1/query":
-                body = body.replace(b"7776000 seconds", b"7776000")
-            headers = {name: self.headers[name] for name in ("Authorization", "Content-Type") if name in self.headers}
-            with contextlib.closing(http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))) as onward:
-                onward.request(self.command, self.path, body, headers)
-                reply = onward.getresponse()
-                self.send_response(reply.status)
-                self.end_headers()
-                self.wfile.write(reply.read())
-
-        do_POST = do_PUT = do_DELETE = do_GET
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), EarlierRelease) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        done = cluster.run("restore", folder, "a", "b", check=False, env={"BALLPARK_URL": f"http://127.0.0.1:{server.server_port}"})
-        server.shutdown()
-    expect("with its unit" not in done.stderr, done.stderr)
-    assert cluster.sql("SELECT x FROM b") == [[1]]
 
 
 def test_a_history_whose_columns_an_earlier_release_let_be_dropped_is_restored_under_another_name(up):
@@ -534,7 +498,6 @@ def test_a_slow_retirement_of_a_coordinator_is_not_taken_for_a_failure(up):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_coordinator_that_is_running_is_not_retired(up):
     cluster = up("--workers 1")
     expect(cluster.run("retire", "coordinator-0", check=False).returncode != 0, "it was retired")
@@ -574,7 +537,6 @@ def test_a_publication_that_began_before_a_view_was_made_does_not_widen_it(up):
         cluster.http("POST", "/v1/tables/shared/publish", slowly(), loader)
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     cluster = up("--workers 1")
     asked = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4242'"
@@ -660,17 +622,20 @@ def test_a_table_is_made_where_postgresql_would_make_it(up, statements):
             db.execute(statement)
 
 
-@pytest.mark.xfail(raises=AssertionError)
-def test_a_load_counts_once_after_a_backup_by_an_earlier_releases_command(up):
+def test_a_backup_or_a_restore_by_a_command_that_drops_load_ids_is_refused(up):
     cluster, restored = up("--workers 1"), up("--workers 1")
     file = cluster.load("t", "SELECT range AS id FROM range(100)", "--load-id nightly")
     cluster.run("backup", folder := cluster.folder / "backup")
     listed = json.loads((folder / "backup.json").read_text())
     del listed["checksum"], listed["starts"], listed["tables"][0]["receipts"]
     (folder / "backup.json").write_text(json.dumps(listed))
-    if "counts twice" not in restored.run("restore", folder).stderr:
-        pytest.fail("the restore gave no warning")
-    restored.run("load", "t", file, "--load-id", "nightly")
+    done = restored.run("restore", folder, check=False)
+    assert done.returncode != 0 and "--without-load-ids" in done.stderr
+    # The earlier release's restore sends each table under this id.
+    done = restored.run("load", "t", file, "--load-id", "restored from a backup", check=False)
+    assert done.returncode != 0 and "earlier release" in done.stderr
+    assert restored.sql("SHOW TABLES") == []
+    restored.run("restore", folder, "--without-load-ids")
     assert count(restored) == 100
 
 

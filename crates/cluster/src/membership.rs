@@ -95,9 +95,16 @@ impl Coordinator {
     }
 
     /// Starts moving the worker's copies elsewhere. It leaves the catalog once it holds none.
-    /// A coordinator, which holds nothing, is forgotten at once.
+    /// A coordinator, which holds nothing, is forgotten at once. It must have been stopped, since one that served unlisted
+    /// would be neither told of changes nor asked for its history.
     pub async fn retire(&self, node: &str) -> Result<()> {
-        let change = if self.catalog.latest().await?.coordinators.contains_key(node) {
+        let change = if let Some(address) = self.catalog.latest().await?.coordinators.get(node) {
+            if self.is_following(node, address).await {
+                return Err(Error::user(
+                    "bad_request",
+                    format!("{node} is running; stop it, and then retire it"),
+                ));
+            }
             Change::CoordinatorGone { name: node.into() }
         } else {
             Change::Retire { worker: node.into() }

@@ -150,16 +150,15 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 }
 
 /// Restores the tables named, or else all of them with the views, projections, settings and saved queries. None of the
-/// tables may exist.
-pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
+/// tables may exist. A backup that lacks the ids of its loads is refused, unless it is to be restored `without_load_ids`.
+pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load_ids: bool) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
     let Backup { mut tables, views, admins_views, projections, mut closed, access, starts, .. } =
         read_list(dir)?;
-    if starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
-        let harm = "a load that is in it counts twice if it is sent again";
-        eprintln!(
-            "warning: an earlier release's command made this backup, without the ids of the loads; {harm}"
-        );
+    if !without_load_ids && starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
+        let message = "an earlier release's command made this backup without the ids of the loads, so a load that is in it \
+                       counts twice if it is sent again; back up again with this release, or add --without-load-ids";
+        return Err(Error::user("bad_backup", message));
     }
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));

@@ -86,6 +86,12 @@ pub enum Command {
         #[arg(value_parser = local_folder)]
         dir: PathBuf,
         tables: Vec<String>,
+        // Gains the rows of a backup that an earlier release's command made. Off because a load that is retried after the
+        // restore would count twice. Turn it on when there is no newer backup. See
+        // journal/bugs/an-earlier-command-drops-load-ids.md.
+        /// Accept a backup that lacks the ids of its loads. Such a load counts twice if it is sent again
+        #[arg(long)]
+        without_load_ids: bool,
     },
     /// Issue a token and print it. To revoke one, delete its line from the file
     Token {
@@ -139,7 +145,9 @@ impl Command {
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
             Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
-            Self::Restore { dir, tables } => backup::restore(&Client::from_env()?, &dir, &tables).await,
+            Self::Restore { dir, tables, without_load_ids } => {
+                backup::restore(&Client::from_env()?, &dir, &tables, without_load_ids).await
+            }
             Self::Token { name, role, group, file } => {
                 Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role, &group)?)?)
             }

@@ -3,7 +3,8 @@
 //! It is an ordinary table, so it has copies, is backed up, and can grow to any size. But a load for each query
 //! would cost more than the query. So a coordinator appends to a file of its own, and loads that file every few
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
-//! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them.
+//! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them. If it can do
+//! neither, it stashes them in the catalog, from where any coordinator loads them.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, BufRead, BufReader, Write as _};
@@ -51,9 +52,11 @@ const BATCH_BYTES: usize = 4 << 20;
 const OPEN_FILE: &str = "open";
 /// One that is handed over is written beside the folder first, since all that is in there gets loaded.
 const DRAFT: &str = "history.draft";
-/// A larger file is loaded, and not handed over.
+/// A larger file is loaded, and not handed over. It is also the most that is stashed in the catalog at one time.
 const MOST_HANDED_BYTES: u64 = 32 << 20;
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// What is left after that has so long to reach the catalog.
+const STASH_WITHIN: Duration = Duration::from_secs(2);
 
 /// A row of the table.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -208,48 +211,65 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    /// Comes after the last client has left. What nobody takes is loaded. What cannot be stays in this one's folder,
-    /// for its next start.
+    /// Comes after the last client has left. What no other coordinator, no worker and not the catalog can take stays in
+    /// this one's folder, for its next start.
     pub async fn hand_over_history(&self) {
         self.history_log.is_stopping.store(true, SeqCst);
-        let others = self.others();
-        // A stop must not make it: a new cluster that is then restored into would keep it in place of the backup's.
-        let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
-        if others.is_empty() && !has_table {
-            return;
-        }
-        let handing = async {
-            let _loading = self.history_log.loading.lock().await;
-            let history = self.history_log.clone();
-            for path in blocking(move || Ok(history.seal()?)).await? {
-                let id = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-                let is_small = fs::metadata(&path).is_ok_and(|it| it.len() <= MOST_HANDED_BYTES);
-                let is_taken = match id.filter(|_| is_small) {
-                    Some(id) => {
-                        self.hand_to_any(&others, HandOver { id, lines: fs::read(&path)?.into() }).await
-                    }
-                    None => false,
-                };
-                if !is_taken {
-                    if is_small && !has_table {
-                        return Err(Error::transient("unreachable", "no other coordinator is serving"));
-                    }
-                    self.load_history_file(&path).await?;
-                }
-                fs::remove_file(path)?;
-            }
-            Ok::<_, Error>(())
-        };
-        if !matches!(timeout(HAND_OVER_WITHIN, handing).await, Ok(Ok(()))) {
+        if !matches!(timeout(HAND_OVER_WITHIN, self.hand_over_or_load()).await, Ok(Ok(())))
+            && !matches!(timeout(STASH_WITHIN, self.stash_history()).await, Ok(Ok(())))
+        {
             tracing::warn!(
                 "the last of the history of queries stays here until this coordinator is started again"
             );
         }
     }
 
+    async fn hand_over_or_load(&self) -> Result<()> {
+        let _loading = self.history_log.loading.lock().await;
+        // A stop must not make the table: a new cluster that is then restored into would keep it in place of the backup's.
+        let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
+        for path in self.sealed_history().await? {
+            let is_small = fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
+            let is_taken = match id_of(&path).filter(|_| is_small) {
+                Some(id) => self.hand_to_any(HandOver { id, lines: fs::read(&path)?.into() }).await,
+                None => false,
+            };
+            if !is_taken {
+                if is_small && !has_table {
+                    return Err(Error::transient("unreachable", "no other coordinator is serving"));
+                }
+                self.load_history_file(&path).await?;
+            }
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    async fn stash_history(&self) -> Result<()> {
+        for path in self.sealed_history().await? {
+            let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
+            let has_room = stashed as u64 + fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
+            let Some(id) = id_of(&path).filter(|_| has_room && self.has_caught_up()) else {
+                return Err(Error::transient("catalog_unavailable", "the catalog cannot take the file"));
+            };
+            let change = Change::StashHistory { id: id.as_u128(), lines: fs::read(&path)? };
+            let version = self.catalog.commit(change).await?.version;
+            // Until the entry is witnessed, a rollback of the catalog could lose it. Both copies load under one id.
+            if self.witness(version).await.is_ok() {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn sealed_history(&self) -> Result<Vec<PathBuf>> {
+        let history = self.history_log.clone();
+        blocking(move || Ok(history.seal()?)).await
+    }
+
     /// Says whether one took it.
-    async fn hand_to_any(&self, others: &[String], file: HandOver) -> bool {
-        for other in others.iter().filter(|other| !self.peers.is_silent(other)) {
+    async fn hand_to_any(&self, file: HandOver) -> bool {
+        for other in self.others().iter().filter(|other| !self.peers.is_silent(other)) {
             if self.peers.call(other, &file).await.is_ok() {
                 return true;
             }
@@ -308,9 +328,13 @@ impl Coordinator {
 
     async fn load_history(&self) -> Result<()> {
         let _loading = self.history_log.loading.lock().await;
-        let history = self.history_log.clone();
         let loading = async {
-            for path in spawn_blocking(move || history.seal()).await.map_err(Error::bug)?? {
+            for (id, lines) in self.catalog.latest().await?.stashed_history.clone() {
+                self.load_history_lines(uuid::Uuid::from_u128(id).to_string(), io::Cursor::new(lines))
+                    .await?;
+                self.catalog.commit(Change::DropStashedHistory { id }).await?;
+            }
+            for path in self.sealed_history().await? {
                 self.load_history_file(&path).await?;
                 fs::remove_file(path)?;
             }
@@ -320,16 +344,21 @@ impl Coordinator {
     }
 
     async fn load_history_file(&self, path: &Path) -> Result<()> {
+        let load_id = path.file_name().unwrap_or_default().to_string_lossy().into();
+        self.load_history_lines(load_id, BufReader::new(File::open(path)?)).await
+    }
+
+    async fn load_history_lines(&self, load_id: String, lines: impl BufRead + Send) -> Result<()> {
         // An admin may have added columns to the table, or made it anew.
         let table = self.catalog.latest().await?.tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
         let request = LoadRequest {
             table: QUERY_HISTORY.into(),
             time_column: table.is_none().then(|| "began".into()),
-            load_id: path.file_name().map(|name| name.to_string_lossy().into()),
+            load_id: Some(load_id),
             schema: table.unwrap_or_else(HistoryEntry::schema),
             ..LoadRequest::default()
         };
-        let (mut lines, schema) = (BufReader::new(File::open(path)?).split(b'\n'), request.schema.clone());
+        let (mut lines, schema) = (lines.split(b'\n'), request.schema.clone());
         let batches = std::iter::from_fn(move || {
             let mut bytes = 0;
             let has_room = |line: &io::Result<Vec<u8>>| {
@@ -341,6 +370,10 @@ impl Coordinator {
         });
         self.load(request, Rows::Sent(stream::iter(batches).boxed())).await.map(drop)
     }
+}
+
+fn id_of(file: &Path) -> Option<uuid::Uuid> {
+    file.file_name()?.to_str()?.parse().ok()
 }
 
 /// The coordinators fill the table by its columns' names, so it must have them all, and be a table.

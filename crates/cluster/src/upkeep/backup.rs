@@ -88,6 +88,16 @@ impl Backup {
     pub const LOAD_ID: &str = "restored from a backup";
     pub const FORMAT: u32 = 9;
 
+    /// Whether the load with this id restores a table. A command that sends no receipts uses the bare prefix, and is refused.
+    pub fn is_restored_by(load_id: &str) -> Result<bool> {
+        if load_id == Self::LOAD_ID {
+            let message = "this `ballpark restore` is of an earlier release, and would leave out the ids of the loads, so that \
+                           one that is sent again would count twice; restore with the cluster's own release";
+            return Err(Error::user("bad_request", message));
+        }
+        Ok(load_id.starts_with(Self::LOAD_ID))
+    }
+
     /// Whether that one's snapshot is in this one's past.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.cluster == earlier.cluster

@@ -372,6 +372,11 @@ impl Coordinator {
         let _ = timeout(LAPSE, telling.count()).await;
     }
 
+    /// Whether the coordinator of this name is running at its address, and reads the log.
+    pub(crate) async fn is_following(&self, name: &str, address: &str) -> bool {
+        name == self.name || self.call_unless_silent(name, address, &self.follow(name)).await.is_ok()
+    }
+
     fn follow(&self, name: &str) -> Follow {
         Follow { name: name.into(), marks: self.marks.get() }
     }
