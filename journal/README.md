@@ -94,6 +94,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [The catalog is a log, and its reads go through Raft](catalog-as-a-log.md)
 - [A catalog member's disk is never trusted on its own word](catalog-members.md)
 - [Mirroring the catalog on the workers](mirroring-the-catalog.md)
+- [A bounded quorum for the catalog's mirrors](a-bounded-quorum-for-the-catalog.md)
 - [Sixty-four loaders fill the catalog](a-full-catalog.md)
 - [Placement is kept in the catalog, not hashed](placement.md)
 - [Telling a cut from an outage](cut-off-or-outage.md)

@@ -481,7 +481,8 @@ impl Catalog {
 
 /// With its version.
 fn checkpoint_record(signer: &Signer, snapshot: &Snapshot, lasting: &Lasting) -> Result<(u64, Vec<u8>)> {
-    let record = signer.signed_record(Place::Checkpoint(snapshot.version), &encode_checkpoint(snapshot, lasting)?)?;
+    let record =
+        signer.signed_record(Place::Checkpoint(snapshot.version), &encode_checkpoint(snapshot, lasting)?)?;
     Ok((snapshot.version, record))
 }
 

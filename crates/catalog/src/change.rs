@@ -12,8 +12,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Refresh, ReplicaSet, RestoredReceipt, Snapshot,
-    Stored, Table, View, Worker,
+    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Refresh, ReplicaSet,
+    RestoredReceipt, Snapshot, Stored, Table, View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
@@ -239,7 +239,8 @@ impl Snapshot {
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Receipts { .. } => {}
             Change::ProposeReplicas(set) => {
-                Arc::make_mut(&mut self.replicas).proposal = Some(Proposal { version: self.version, set: set.clone() })
+                Arc::make_mut(&mut self.replicas).proposal =
+                    Some(Proposal { version: self.version, set: set.clone() })
             }
             Change::AdoptReplicas { .. } => {
                 let replicas = Arc::make_mut(&mut self.replicas);

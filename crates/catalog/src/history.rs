@@ -451,7 +451,8 @@ impl History {
     /// This history, and what has been read from the log since.
     pub(crate) fn followed_by(&self, tail: &Tail) -> Result<Self> {
         let mut history = match tail.checkpoint.as_ref().filter(|_| tail.oldest > self.latest().version) {
-            Some(bytes) => decode_checkpoint(bytes).map(|(snapshot, lasting)| Self::starting_at(snapshot.into(), lasting))?,
+            Some(bytes) => decode_checkpoint(bytes)
+                .map(|(snapshot, lasting)| Self::starting_at(snapshot.into(), lasting))?,
             None => self.clone(),
         };
         for (version, bytes) in &tail.entries {

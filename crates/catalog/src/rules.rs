@@ -76,7 +76,9 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
         Change::AdoptReplicas { proposal } => match &now.replicas.proposal {
             Some(latest) if latest.version == *proposal => Ok(()),
-            _ => Err(Error::transient("conflict", "another coordinator has changed the catalog's replica set")),
+            _ => {
+                Err(Error::transient("conflict", "another coordinator has changed the catalog's replica set"))
+            }
         },
         Change::Found { .. }
         | Change::Receipts { .. }
@@ -213,7 +215,10 @@ fn can_grow(now: &Snapshot, partitions: u32) -> Result<()> {
 }
 
 fn can_remove(now: &Snapshot, worker: &Worker) -> Result<()> {
-    if !worker.retiring || now.replicas.has_member(&worker.name) || now.segments().any(|stored| stored.holders.contains(&worker.name)) {
+    if !worker.retiring
+        || now.replicas.has_member(&worker.name)
+        || now.segments().any(|stored| stored.holders.contains(&worker.name))
+    {
         return Err(Error::transient("conflict", format!("{} has not finished retiring", worker.name)));
     }
     Ok(())

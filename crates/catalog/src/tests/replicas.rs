@@ -8,7 +8,9 @@ const SETTINGS: Settings = Settings { partitions: 8, copies: 3 };
 
 fn cluster(workers: usize, hosts: usize) -> Snapshot {
     let found = Change::Found { cluster: 1, secret: [0; 32], partitions: 8, copies: 3 };
-    Snapshot::default().after(&found).after(&Change::Join((0..workers).map(|n| worker(n, n % hosts)).collect()))
+    Snapshot::default()
+        .after(&found)
+        .after(&Change::Join((0..workers).map(|n| worker(n, n % hosts)).collect()))
 }
 
 fn members(set: &ReplicaSet) -> BTreeSet<String> {

@@ -205,7 +205,11 @@ impl Coordinator {
         };
         let sweep = || steward.sweep(grace, self.in_use());
         let mirror = || async {
-            if self.catalog.known().workers.is_empty() { Ok(()) } else { self.tend_mirrors(self.upkeep.options.away_after).await }
+            if self.catalog.known().workers.is_empty() {
+                Ok(())
+            } else {
+                self.tend_mirrors(self.upkeep.options.away_after).await
+            }
         };
         let newest_days = NewestDays::default();
         tokio::join!(

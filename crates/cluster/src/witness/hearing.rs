@@ -63,7 +63,11 @@ impl Hearing {
     pub fn awaited<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
         let is_awaited = |it: &&Worker| snapshot.replicas.has_member(&it.name) && self.word_of(it).is_none();
         let members: Vec<_> = snapshot.workers.values().filter(is_awaited).collect();
-        if members.is_empty() || snapshot.replicas.spans_all_hosts() { self.unheard(snapshot) } else { members }
+        if members.is_empty() || snapshot.replicas.spans_all_hosts() {
+            self.unheard(snapshot)
+        } else {
+            members
+        }
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
@@ -81,7 +85,9 @@ impl Hearing {
         let lacking: HashSet<_> = staying.clone().filter(|it| !vouches(it)).map(|it| &it.host).collect();
         let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !lacking.contains(host)).collect();
         let has_read_quorum = |set: &ReplicaSet| match set {
-            ReplicaSet::AllHosts => lacking.len() < set.write_quorum(snapshot) && (heard.len() > 1 || !has_lost_entries),
+            ReplicaSet::AllHosts => {
+                lacking.len() < set.write_quorum(snapshot) && (heard.len() > 1 || !has_lost_entries)
+            }
             ReplicaSet::Members(members) => {
                 let lacking = members.iter().filter(|name| !snapshot.workers.get(*name).is_some_and(vouches));
                 lacking.count() < set.write_quorum(snapshot)
@@ -101,11 +107,19 @@ mod tests {
     use crate::witness::quorum;
 
     fn worker(name: String) -> Worker {
-        Worker { host: name.clone(), address: name.clone(), disk: name.clone(), name, joined: 0, retiring: false }
+        Worker {
+            host: name.clone(),
+            address: name.clone(),
+            disk: name.clone(),
+            name,
+            joined: 0,
+            retiring: false,
+        }
     }
 
     fn propose(snapshot: &Snapshot, members: Range<u32>) -> Snapshot {
-        snapshot.after(&Change::ProposeReplicas(ReplicaSet::Members(members.map(|n| n.to_string()).collect())))
+        snapshot
+            .after(&Change::ProposeReplicas(ReplicaSet::Members(members.map(|n| n.to_string()).collect())))
     }
 
     fn adopt(snapshot: &Snapshot) -> Snapshot {
@@ -115,7 +129,9 @@ mod tests {
     /// Its workers are named by their numbers.
     fn cluster(hosts: u32) -> Snapshot {
         let found = Change::Found { cluster: 1, secret: [0; 32], partitions: 2, copies: 3 };
-        Snapshot::default().after(&found).after(&Change::Join((0..hosts).map(|n| worker(n.to_string())).collect()))
+        Snapshot::default()
+            .after(&found)
+            .after(&Change::Join((0..hosts).map(|n| worker(n.to_string())).collect()))
     }
 
     fn number(worker: &Worker) -> u32 {

@@ -370,7 +370,9 @@ impl Coordinator {
             let Some(mut witnesses) = quorum::witnesses(&snapshot, can) else {
                 let missing = usual_witnesses(&snapshot).into_iter().filter(|worker| !can(worker));
                 let missing = missing.map(|worker| &worker.name).join(", ");
-                let message = format!("too few hosts can keep the catalog's log without {missing}; see `ballpark status`");
+                let message = format!(
+                    "too few hosts can keep the catalog's log without {missing}; see `ballpark status`"
+                );
                 return Err(match failures.into_values().next() {
                     Some(cause) => cause.during(message),
                     None => Error::transient("too_few_copies", message),

@@ -25,7 +25,8 @@ impl Outages {
     pub fn note(&self, worker: &Worker, has_failed: bool) {
         let (mut outages, now) = (self.recent(), Instant::now());
         if has_failed {
-            outages.entry(worker.name.clone()).or_insert(Outage { began: now, last_seen: now }).last_seen = now;
+            outages.entry(worker.name.clone()).or_insert(Outage { began: now, last_seen: now }).last_seen =
+                now;
         } else {
             outages.remove(&worker.name);
         }

@@ -1,0 +1,23 @@
+# A bounded quorum for the catalog's mirrors
+
+**The problem.** On twelve workers with two dead, the loss of one coordinator's machine made the other coordinators refuse every query, though each
+segment had all its copies and etcd had its quorum (T01). A change was acknowledged once any two hosts had mirrored it, so a coordinator that doubted the
+catalog had to hear from all hosts but one. Among 400 machines, two are always down.
+
+**The options.** Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Believe an etcd quorum, or a majority of the coordinators | All three members can be put back together, and the silent coordinator may be the one that acknowledged the lost change. |
+| Do not wait for workers that have been away for a while | Unless the log forbids it, they can come back, witness a change and die again, and the rollback hides all of that. |
+| A majority of the first seven hosts in the first partition's ranking | It needs no new format. But every join, retirement and growth reshuffles that ranking, and dead hosts keep their places until they add up to a majority. |
+| **Members that the log names, changed by joint consensus** | Chosen. Only an entry changes the set, so the safety argument is short (it is at the top of `cluster/witness`), and dead members are replaced. |
+
+Seven members bear three failures at once. Five would bear two, which is just the case that was reported. The set shrinks to the hosts that are up, down to three,
+so five hosts that die one at a time still take loads on the last two. Below five hosts the quorums would be the same as before, so no members are named.
+
+**The cost.** A change is sent to seven mirrors, side by side, where it was sent to three. Its latency was not measured. If four members fail within a minute,
+changes stop until one returns or they are retired, where any two hosts used to do. That is the price of any bounded read quorum: the write quorums must all meet it.
+With a third of the machines lost at once it happens about one time in six, and some partitions have then lost all three copies too. The catalog's format is 15.
+
+**Tests.** `tests/defects/test_quorums.py`, and a unit test in `witness/hearing.rs` that tries every write quorum against the readers through four changes of the set.

@@ -1,0 +1,173 @@
+"""The catalog's replica set on a large cluster, and the start of its etcd members."""
+
+import contextlib
+import json
+import re
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY, Refused, eventually
+from test_catalog import listens
+from test_durability import count, count_or_none, data_dir, ids, keep_catalog, status
+
+SMALL = "--layout fixed --worker-flag=--memory=300 --worker-flag=--threads=1 --coordinator-flag=--memory=600"
+
+# It stands for a release that has no experimental flags.
+ETCD_3_7 = """#!/bin/bash
+case "$*" in
+  --version) echo "etcd Version: 3.7.0"; exit ;;
+  *--experimental-*) echo "flag provided but not defined: -experimental" >&2; exit 2 ;;
+esac
+exec etcd "${@/#--peer-skip-client-san/--experimental-peer-skip-client-san}"
+"""
+
+
+def replicas(cluster):
+    """The members of the last replica set that was adopted."""
+    adoptions = [line for line in cluster.log("coordinator-0").splitlines() if "new replica set" in line]
+    return re.findall(r"worker-\d+", adoptions[-1]) if adoptions else []
+
+
+def seven_replicas(cluster, without=()):
+    eventually(lambda: len(set(replicas(cluster)) - set(without)) == 7)
+    return replicas(cluster)
+
+
+def test_T01_dead_workers_and_a_lost_coordinator_do_not_stop_the_cluster(up):
+    """The dead workers are all replicas of the catalog. The pause stands for an election, and is a lapse."""
+    cluster = up(f"--workers 12 --copies 4 --coordinators 3 --catalog etcd {SMALL}")
+    cluster.load("t", ids(0, 1000))
+    eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
+    for name in [*seven_replicas(cluster)[:3], "coordinator-0", "catalog-0"]:
+        cluster.kill(name)
+    cluster.pause("catalog-1")
+    time.sleep(2)
+    cluster.resume("catalog-1")
+    for url in cluster.urls[1:]:
+        assert eventually(lambda url=url: count_or_none(cluster, url=url), 20) == 1000
+    cluster.load("t", ids(1000, 1005))
+    assert [count(cluster, url=url) for url in cluster.urls[1:]] == [1005, 1005]
+
+
+def test_T01_a_rollback_to_an_earlier_replica_set_misses_no_load(up):
+    """Six of the first seven replicas miss the load, so only the change of the set can lead a coordinator to it."""
+    cluster = up(f"--workers 13 --copies 13 {SMALL} --coordinator-flag=--away-seconds=1")
+    cluster.load("t", ids(0, 1000))
+    eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
+    first = seven_replicas(cluster)[:6]
+    put_back = keep_catalog(cluster)
+    for dying in (first[:3], first[3:]):
+        for name in dying:
+            cluster.kill(name)
+        last = seven_replicas(cluster, without=dying)
+    cluster.load("t", ids(1000, 1005))
+
+    for name in ["coordinator-0", *last]:
+        cluster.kill(name)
+    put_back()
+    for name in cluster.nodes:
+        (data_dir(cluster, name) / "catalog-marks").unlink(missing_ok=True)
+    for name in ["coordinator-0", *first]:
+        cluster.start(name)
+    eventually(lambda: listens(cluster) and "catches up" in cluster.log("coordinator-0"))
+    with pytest.raises(Refused, match="until more workers answer"):
+        count(cluster)
+    for name in last[:4]:
+        cluster.start(name)
+    assert eventually(lambda: count_or_none(cluster), 30) == 1005
+
+
+def test_T01_a_replica_set_that_has_lost_its_quorum_is_mended_by_retiring_the_dead(up):
+    cluster = up(f"--workers 11 {SMALL}")
+    dead = seven_replicas(cluster)[:4]
+    for name in dead:
+        cluster.kill(name)
+    with pytest.raises(Refused, match=f"outcome_unknown.*without {', '.join(dead)}"):
+        cluster.sql("CREATE TABLE u (id BIGINT)")
+    for name in dead:
+        cluster.run("retire", name, check=name == dead[-1])
+    seven_replicas(cluster, without=dead)
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("coordinator-0")
+    cluster.start("coordinator-0")
+    assert eventually(lambda: count_or_none(cluster), 30) == 1000
+
+
+def test_V07_a_member_keeps_its_log_if_its_etcd_will_not_run(up, tmp_path):
+    cluster = up("--workers 1 --catalog etcd")
+    cluster.load("t", ids(0, 10))
+    cluster.manage("stop", "catalog-0")
+
+    def logs():
+        return {file: file.stat().st_mtime_ns for file in data_dir(cluster, "catalog-0").rglob("*.wal")}
+
+    before, start = logs(), ["cluster", "start", "--dir", cluster.dir, "catalog-0"]
+    settings = {"ETCD_ELECTION_TIMEOUT": "2500", "ETCD_NAME": "a", "ETCD_MAX_WALS": "x", "ETCD_CONFIG_FILE": "a.yml"}
+    for variable, value in settings.items():
+        done = cluster.run(*start, env={variable: value}, check=False)
+        assert done.returncode != 0 and variable in done.stderr
+        assert before and logs() == before
+
+    program = tmp_path / "etcd-3.7"
+    program.write_text(ETCD_3_7)
+    program.chmod(0o755)
+    cluster.variables["BALLPARK_ETCD_PROGRAM"] = str(program)
+    cluster.manage("up")
+    cluster.kill("catalog-1")
+    assert eventually(lambda: count_or_none(cluster), 30) == 10
+
+
+def free_port_pairs():
+    """Ports that are free on IPv6 with the next one. They lie below those of local clusters and of the kernel."""
+    for port in range(10000, 19000, 2):
+        try:
+            for each in (port, port + 1):
+                socket.create_server(("::1", each), family=socket.AF_INET6).close()
+        except OSError:
+            continue
+        yield port
+
+
+@pytest.mark.skipif(not Path("/proc/net/if_inet6").exists(), reason="it needs IPv6")
+def test_V08_a_cluster_is_founded_on_ipv6_and_a_member_rejoins(tmp_path):
+    keys, ports = tmp_path / "keys", free_port_pairs()
+    made = subprocess.run([BINARY, "credentials", "--dir", keys], check=True, capture_output=True)
+    at = {name: f"[::1]:{next(ports)}" for name in ("m0", "m1", "m2", "nodes", "clients")}
+    members = {name: at[name] for name in ("m0", "m1", "m2")}
+    variables = {"BALLPARK_URL": f"http://{at['clients']}", "BALLPARK_TOKEN": json.loads(made.stdout)["admin"]}
+
+    def succeeds(sql):
+        return subprocess.run([BINARY, "query", sql], env=variables, timeout=60, check=False).returncode == 0
+
+    with contextlib.ExitStack() as running:
+
+        def start(role, name, *flags):
+            command = [BINARY, role, "--name", name, "--data-dir", tmp_path / name, "--credentials", keys, *flags]
+            node = running.enter_context(subprocess.Popen(command))
+            running.callback(node.kill)
+            return node
+
+        def start_member(name):
+            return start("catalog", name, "--listen=[::1]", "--members", ",".join(map("=".join, members.items())))
+
+        first, second, _ = map(start_member, members)
+        addresses = ["--listen", at["nodes"], "--clients", at["clients"], "--etcd", ",".join(members.values())]
+        start("coordinator", "c", "--new-cluster", "--allow-one-host", *addresses)
+        start("worker", "w", "--host=w", "--listen=[::1]:0", "--join", at["nodes"])
+        eventually(lambda: succeeds("CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS id"))
+
+        first.kill()
+        first.wait()
+        start_member("m0")
+        peer_port = int(members["m0"].rsplit(":", 1)[1]) + 1
+
+        def has_rejoined():
+            with contextlib.suppress(OSError), socket.create_connection(("::1", peer_port), 1):
+                return True
+
+        eventually(has_rejoined, 30)
+        second.kill()
+        eventually(lambda: succeeds("INSERT INTO t VALUES (2)"))
