@@ -21,3 +21,7 @@ changes stop until one returns or they are retired, where any two hosts used to 
 With a third of the machines lost at once it happens about one time in six, and some partitions have then lost all three copies too. The catalog's format is 15.
 
 **Tests.** `tests/defects/test_quorums.py`, and a unit test in `witness/hearing.rs` that tries every write quorum against the readers through four changes of the set.
+
+Three scenarios of the fault suite ran once, on seed 1, side by side on four cores of a machine with a load average over 110, and on a barely optimised build.
+`outgrown_catalog` and `replacement` had no violation. `outages` failed `reaches_exact` once: a shuffled join had read 69% when its 60 s were up, of which it had waited
+about 20 s in outages. It was still advancing, and no coordinator had logged a wait for its quorum. It was not run again.
