@@ -1,29 +1,50 @@
 //! Free loopback ports, while other clusters are choosing theirs.
 //!
-//! A port that is free now may be gone by the time the node binds it. So the same number is bound for
-//! UDP until then, as a claim that every other `ballpark cluster` honours, and ports are drawn from
-//! below the range that the kernel hands to outgoing connections.
+//! A port that is free now may be gone by the time the node binds it. So the same number is bound on
+//! another loopback address until then, as a claim that every other `ballpark cluster` honours, and ports
+//! are drawn from below the range that the kernel hands to outgoing connections.
 //!
 //! A stopped node will want its port back, and a catalog member can use no other. So each port is also
 //! *booked*, by a link to its cluster's folder, and stays booked for as long as that folder is there.
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, Shutdown, TcpListener};
 use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
 use rand::seq::SliceRandom;
+use socket2::SockRef;
 
 const RANGE: Range<u16> = 10_000..32_000;
+/// No node listens here.
+const CLAIMS_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 66, 80, 1);
+
+/// A port that is free again as soon as this is dropped.
+///
+/// Closing a socket is not enough for that. A child that another thread is starting has a copy of every socket until
+/// it calls `exec`. Shutting a listener down acts on all its copies.
+struct Bound(TcpListener);
+
+impl Bound {
+    fn new(address: Ipv4Addr, port: u16) -> Option<Self> {
+        TcpListener::bind((address, port)).ok().map(Self)
+    }
+}
+
+impl Drop for Bound {
+    fn drop(&mut self) {
+        let _ = SockRef::from(&self.0).shutdown(Shutdown::Both);
+    }
+}
 
 /// Dropping it gives up every claim, and no booking.
 pub struct Claims {
     cluster: PathBuf,
     bookings: PathBuf,
-    sockets: Vec<UdpSocket>,
+    sockets: Vec<Bound>,
     /// The cluster's own ports, which are avoided even if their bookings are lost.
     own: HashSet<u16>,
 }
@@ -37,8 +58,8 @@ impl Claims {
     /// Claims `count` ports from `first` on, if all are free.
     pub fn claim(&mut self, first: u16, count: u16) -> bool {
         let claim = |port| {
-            let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok().map(|_| socket)
+            let socket = Bound::new(CLAIMS_ADDRESS, port)?;
+            Bound::new(Ipv4Addr::LOCALHOST, port).map(|_| socket)
         };
         let Some(sockets) = (first..first + count).map(claim).collect::<Option<Vec<_>>>() else {
             return false;
@@ -94,5 +115,16 @@ mod tests {
         assert_eq!(rival.claim_among([port, port + 1], 1), None);
         drop(first);
         assert_eq!(rival.claim_among([port, port + 1], 1), Some(port));
+    }
+
+    #[test]
+    fn a_claim_ends_when_it_is_released_though_a_child_has_a_copy_of_its_socket() {
+        let cluster = tempfile::tempdir().unwrap();
+        let [mut first, mut second] = [(); 2].map(|()| Claims::new(cluster.path(), HashSet::new()));
+        let port = first.claim_any(1).unwrap();
+        let _inherited = first.sockets[0].0.try_clone().unwrap();
+        assert!(!second.claim(port, 1));
+        first.release();
+        assert!(second.claim(port, 1));
     }
 }
