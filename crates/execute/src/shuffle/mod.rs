@@ -12,12 +12,14 @@
 //! key_filter the keys that an owner has
 //! sift       the rows of some parcels that pass a filter
 //! marking    what rows remember of their slices, once they are opened
+//! accumulated the rows of earlier rounds, by key
 //! meet       parcels to totals
 //! ```
 //!
 //! All of it is pure, down to the order of rows, so a lost parcel or a lost owner is simply computed again.
 //! No step holds more rows open at once than its caller allows.
 
+mod accumulated;
 mod key_filter;
 mod marking;
 mod meet;
@@ -31,6 +33,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, JoinKind, Lookup, Side, Step};
 use ballpark_sql::Scalar;
 
+pub use self::accumulated::Accumulated;
 pub use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::fingerprint;
 pub use self::meet::{Arrivals, Border, Encounter, Partners, Verdicts};

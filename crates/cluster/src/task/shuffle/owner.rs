@@ -15,12 +15,12 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_execute::Partial;
-use ballpark_execute::shuffle::{Arrivals, Border, Encounter, KeyFilter, Parcel, Shuffle};
+use ballpark_execute::shuffle::{Accumulated, Arrivals, Border, Encounter, KeyFilter, Parcel, Shuffle};
 use ballpark_plan::Side;
 use ballpark_plan::Side::{Left, Right};
 
 use super::sender::Form;
-use super::shelf::{KeptPartners, Topic};
+use super::shelf::{KeptPartners, KeptRows, Topic};
 use super::{Findings, Meeting, Traffic, Workplace};
 use crate::task::worker::thread_time;
 
@@ -28,6 +28,8 @@ use crate::task::worker::thread_time;
 const JOINING_BYTES: usize = 16 << 20;
 /// What making a filter takes for each row.
 const FILTER_BYTES_PER_ROW: usize = 32;
+/// Indexing the old rows pays once they are this many times the new ones.
+const OLD_ROWS_TO_INDEX: u64 = 3;
 
 type Parcels = Vec<(usize, Parcel)>;
 
@@ -47,7 +49,7 @@ impl From<Error> for Setback {
 impl Workplace {
     pub(super) async fn meet(&self, meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
         let kept = self.shelf.partners(meeting.range);
-        let border = match self.collect(&meeting, kept.is_some()).await {
+        let border = match self.border(&meeting, kept.is_some()).await {
             Ok(border) => border,
             Err(Setback::Missing(missing)) => return Ok((None, Findings { missing, ..Findings::default() })),
             Err(Setback::Failed(error)) => return Err(error),
@@ -90,10 +92,48 @@ impl Workplace {
         Ok(())
     }
 
-    async fn collect(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
+    /// In small rounds of two samples, it leaves out the old rows that have no new partner, if there is room to index
+    /// them all.
+    async fn border(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
+        let &Meeting { range, first_new, ref receipts, .. } = meeting;
+        // Rows that reach further are from an earlier attempt at this round.
+        let kept = self.shelf.take_rows(range).filter(|kept| kept.end <= first_new);
+        let [old, new] = [false, true].map(|is_new| {
+            receipts
+                .iter()
+                .filter(|it| (it.consignment >= first_new) == is_new)
+                .map(|it| it.rows)
+                .sum::<u64>()
+        });
+        let pays = kept.is_some() || old > OLD_ROWS_TO_INDEX * new;
+        if !(pays && meeting.sampled[Right]) || meeting.sift[Left] {
+            return self.collect(meeting, 0, is_indexed).await;
+        }
+
+        let from = kept.as_ref().map_or(0, |kept| kept.end);
+        let end = receipts.iter().map(|it| it.consignment + 1).fold(from, u32::max);
+        let border = self.collect(meeting, from, is_indexed).await?;
+        let Some(claim) = self.room().claim(border.indexed_bytes()) else {
+            drop(kept);
+            return if from == 0 { Ok(border) } else { self.collect(meeting, 0, is_indexed).await };
+        };
+        let desk = JOINING_BYTES + border.working_bytes().min(self.room().portion());
+        let advance = move |place: &Self, shuffle: Shuffle| {
+            let (mut rows, mut claims) =
+                kept.map_or_else(|| (Accumulated::new(shuffle), Vec::new()), |it| (it.rows, it.claims));
+            claims.push(claim);
+            let border = rows.advance(shuffle, &border)?;
+            place.shelf.keep_rows(range, KeptRows { rows, end, claims });
+            Ok(border)
+        };
+        Ok(self.compute(desk, advance).await?)
+    }
+
+    /// The parcels of the consignments from `from` on.
+    async fn collect(&self, meeting: &Meeting, from: u32, is_indexed: bool) -> Result<Border, Setback> {
         let &Meeting { range, sampled, left_fraction, first_new, ref routing, .. } = meeting;
         let pull = async |side, range, form| {
-            self.pull(meeting, (side, range), form).await?.map_err(Setback::Missing)
+            self.pull(meeting, (side, range), from, form).await?.map_err(Setback::Missing)
         };
         let common = async |side| match routing.has_common(side) {
             true => pull(side, routing.ranges(), Form::Rows).await,

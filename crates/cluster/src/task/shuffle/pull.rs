@@ -25,18 +25,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub(super) type Pulled = Result<Vec<(usize, Parcel)>, Vec<usize>>;
 
 impl Workplace {
-    /// In the order of the receipts.
+    /// The parcels of the consignments from `from` on, in the order of the receipts.
     pub(super) async fn pull(
         &self,
         meeting: &Meeting,
         (side, range): (Side, u32),
+        from: u32,
         form: Form,
     ) -> Result<Pulled> {
-        let wanted = meeting
-            .receipts
-            .iter()
-            .enumerate()
-            .filter(|(_, receipt)| receipt.side == side && receipt.rows > 0);
+        let wanted =
+            meeting.receipts.iter().enumerate().filter(|(_, receipt)| {
+                receipt.side == side && receipt.consignment >= from && receipt.rows > 0
+            });
         let by_sender = wanted.into_group_map_by(|(_, receipt)| {
             Some(receipt.sender.clone()).filter(|_| self.shelf.stock(&receipt.label(range)).is_none())
         });

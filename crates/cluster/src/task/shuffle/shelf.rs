@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ballpark_execute::shuffle::{KeyFilter, Parcel, Partners};
+use ballpark_execute::shuffle::{Accumulated, KeyFilter, Parcel, Partners};
 use ballpark_plan::Side;
 use ballpark_scheduler::scatter::Address;
 use parking_lot::Mutex;
@@ -51,6 +51,15 @@ struct Contents {
     told: HashSet<(Topic, Address)>,
     /// By range: the indexes of a whole right side.
     partners: HashMap<u32, KeptPartners>,
+    /// By range, while both sides are sampled.
+    accumulated: HashMap<u32, KeptRows>,
+}
+
+/// The rows of every consignment before `end`.
+pub struct KeptRows {
+    pub rows: Accumulated,
+    pub end: u32,
+    pub claims: Vec<Arc<Claim>>,
 }
 
 pub type KeptPartners = Arc<Vec<(Partners, Arc<Claim>)>>;
@@ -91,6 +100,15 @@ impl Shelf {
 
     pub(super) fn keep_partners(&self, range: u32, partners: KeptPartners) {
         self.0.lock().partners.insert(range, partners);
+    }
+
+    /// A meeting takes these while it adds to them, so one that is cut short leaves nothing half done.
+    pub(super) fn take_rows(&self, range: u32) -> Option<KeptRows> {
+        self.0.lock().accumulated.remove(&range)
+    }
+
+    pub(super) fn keep_rows(&self, range: u32, rows: KeptRows) {
+        self.0.lock().accumulated.insert(range, rows);
     }
 
     /// Drops the left parcels of earlier consignments, which have met all that they ever will, and what was
