@@ -12,6 +12,15 @@ export class Refusal extends Error {
   }
 }
 
+/** A change was sent, and nothing says whether it was committed. */
+export class UnknownOutcome extends Error {
+  constructor(cause) {
+    super(`It may have taken effect, so look before you run it again. ${cause.message}`);
+  }
+}
+
+/** Only a query has inputs, so its first update settles what its text may not. */
+export const mayBeChange = (sql, last) => !PLAINLY_READS.test(sql) && !Object.keys(last?.inputs ?? {}).length;
 export const isFinal = (update) => !['running', 'waiting'].includes(update.state);
 export const setToken = (token) => sessionStorage.setItem('token', token);
 export const token = () => sessionStorage.getItem('token');
@@ -23,7 +32,7 @@ async function request(method, path, options) {
   return reply;
 }
 
-export const status = async () => (await request('GET', 'status')).json();
+export const status = async (signal) => (await request('GET', 'status', { signal })).json();
 export const me = async () => (await request('GET', 'me')).json();
 export const offersSignIn = async () => (await fetch('sign-in/offered')).json();
 export const saved = async () => (await request('GET', 'saved')).json();
@@ -37,15 +46,38 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
 /**
  * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
  * `disconnected` set. Aborting `signal` cancels it. Given its `last` update, a query that has ended carries on.
+ *
+ * A change is never resumed. Closing its connection would leave open whether it was committed, so its cancel is a
+ * request of its own, and its last update says which of the two came first.
  */
 export async function* updates(query, signal, last) {
   let [heardAt, patience] = [undefined, SILENCE_MS];
+  const isChange = () => mayBeChange(query.sql, last);
   // The browser may send a request twice. With a nonce, a change is made only once.
-  if (!PLAINLY_READS.test(query.sql)) query = { ...query, ...(await (await request('POST', 'nonce', { signal })).json()) };
+  if (isChange()) query = { ...query, ...(await (await request('POST', 'nonce', { signal })).json()) };
+  signal.throwIfAborted();
+  const connection = new AbortController();
+  let cancelling;
+  const sendCancel = () => {
+    if (!isChange()) connection.abort();
+    else if (last) {
+      cancelling ??= cancel(last.query_id).catch((error) => {
+        // A cancel that did not get through is sent again with the next update.
+        if (error.transient !== false) cancelling = undefined;
+      });
+    }
+  };
+  signal.addEventListener('abort', sendCancel);
   for (;;) {
     const resume = last?.resume;
     try {
-      for await (const update of attempt({ ...query, resume }, signal, patience)) {
+      for await (const update of attempt({ ...query, resume }, connection.signal, patience)) {
+        if (update === SILENCE) {
+          if (!isChange() || Date.now() - (heardAt ??= Date.now()) > OUTAGE_MS)
+            throw new Error('The coordinator does not answer.');
+          if (last) yield { ...last, state: 'waiting', disconnected: true };
+          continue;
+        }
         if (update.error) throw new Refusal(update.error);
         // While a coordinator replays, what has been shown is still the newest answer.
         const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
@@ -53,9 +85,11 @@ export async function* updates(query, signal, last) {
         [heardAt, patience] = [Date.now(), isReplay ? patience : SILENCE_MS];
         yield last;
         if (isFinal(update)) return;
+        if (signal.aborted) sendCancel();
       }
       throw new Error('The coordinator closed the connection.');
     } catch (error) {
+      if (isChange()) throw error instanceof Refusal ? error : new UnknownOutcome(error);
       const hopeless = !heardAt || Date.now() - heardAt > OUTAGE_MS || error.transient === false;
       if (hopeless || signal.aborted) throw error;
       yield { ...last, state: 'waiting', disconnected: true };
@@ -65,25 +99,37 @@ export async function* updates(query, signal, last) {
   }
 }
 
-/** Each update stands alone, so of those that arrive together only the last is parsed. */
-async function* attempt(query, signal, patience) {
-  const silence = new AbortController();
-  const options = { body: JSON.stringify(query), signal: AbortSignal.any([signal, silence.signal]) };
-  const listen = async (reading) => {
-    const timer = setTimeout(() => silence.abort(new Error('The coordinator does not answer.')), patience);
-    return reading.finally(() => clearTimeout(timer));
-  };
-  const asking = request('POST', 'query', options);
-  const reader = (await (query.resume ? listen(asking) : asking)).body
-    .pipeThrough(new TextDecoderStream())
-    .getReader();
-  let partial = '';
+const SILENCE = Symbol('silence');
+
+/** Returns what `promise` does. Until then it yields SILENCE every `patience` milliseconds. */
+async function* noticingSilence(promise, patience) {
   for (;;) {
-    const { value, done } = await listen(reader.read());
-    if (done) return;
-    const lines = value.split('\n');
-    lines[0] = partial + lines[0];
-    partial = lines.pop();
-    if (lines.length) yield JSON.parse(lines.at(-1));
+    let timer;
+    const silence = new Promise((wake) => (timer = setTimeout(wake, patience, SILENCE)));
+    const result = await Promise.race([promise, silence]).finally(() => clearTimeout(timer));
+    if (result !== SILENCE) return result;
+    yield SILENCE;
+  }
+}
+
+/** The updates and silences of one request. Each update stands alone, so of several only the last is parsed. */
+async function* attempt(query, signal, patience) {
+  const ended = new AbortController();
+  const options = { body: JSON.stringify(query), signal: AbortSignal.any([signal, ended.signal]) };
+  try {
+    const asking = request('POST', 'query', options);
+    const reply = query.resume ? yield* noticingSilence(asking, patience) : await asking;
+    const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
+    let partial = '';
+    for (;;) {
+      const { value, done } = yield* noticingSilence(reader.read(), patience);
+      if (done) return;
+      const lines = value.split('\n');
+      lines[0] = partial + lines[0];
+      partial = lines.pop();
+      if (lines.length) yield JSON.parse(lines.at(-1));
+    }
+  } finally {
+    ended.abort();
   }
 }

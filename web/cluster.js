@@ -18,7 +18,9 @@ function repair(upkeep) {
   return `Repair has copied ${size(upkeep.bytes_copied)}, with ${size(upkeep.bytes_to_copy)} to go.`;
 }
 
-export function drawCluster({ workers, coordinators, tables, queries, ...status }) {
+export function drawCluster({ workers, coordinators, tables, queries, ...status }, toast) {
+  // A click is lost if its button is replaced, or moves, between the press and the release.
+  if (byId('cluster-page').querySelector('button:active')) return;
   const total = (field) => tables.reduce((sum, table) => sum + table[field], 0);
   const short = Math.max(total('short_of_copies'), status.upkeep?.short_segments ?? 0);
   const up = workers.filter((worker) => worker.up).length;
@@ -38,6 +40,11 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
       ? toned(false, `Short of copies: ${count(short, 'segment')}. ${repair(status.upkeep)}`, 'p')
       : toned(true, 'Every segment has all its copies.', 'p'),
   ];
+  const cancelQuery = (id) =>
+    cancel(id).then(
+      () => toast(`Cancelled ${id}.`),
+      ({ message }) => toast(message),
+    );
   const query = ({ query_id: id, owner, state, sql, elapsed, inputs }) => [
     id,
     owner,
@@ -45,8 +52,7 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
     element('span', { title: sql }, sql),
     seconds(elapsed.secs * 1000 + elapsed.nanos / 1e6),
     percent(Math.min(1, ...inputs.map(([, fraction]) => fraction))),
-    // A query that has just ended needs no cancelling.
-    element('button', { id: `cancel-${id}`, onclick: () => cancel(id).catch(() => {}) }, 'Cancel'),
+    element('button', { id: `cancel-${id}`, onclick: () => cancelQuery(id) }, 'Cancel'),
   ];
   const table = (one) => [
     one.name,

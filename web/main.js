@@ -8,12 +8,16 @@ import { byId, visible } from './dom.js';
 import { Editor } from './editor.js';
 import { download } from './export.js';
 import { Grid } from './grid.js';
+import { remember } from './history.js';
 import { Plot } from './plot.js';
 import { Saved } from './saved.js';
 import { askToSignIn, takeFromAddress, wireSession } from './session.js';
-import { drawSidebar, remember } from './sidebar.js';
+import { drawSidebar } from './sidebar.js';
 import { Trail } from './trail.js';
 import { announce, drawVerdict } from './verdict.js';
+
+/** A live coordinator gives the status in about a second, even if no other node answers. */
+const STATUS_MS = 4000;
 
 const editor = new Editor();
 const grid = new Grid(redraw);
@@ -24,6 +28,10 @@ let running = null;
 let query = null;
 let trail = null;
 let frame = 0;
+let user = null;
+
+/** Another statement would take its place, and its outcome would never be shown. */
+const isChanging = () => Boolean(running) && api.mayBeChange(query.sql, trail?.last);
 
 function redraw() {
   frame ||= requestAnimationFrame(() => {
@@ -32,19 +40,21 @@ function redraw() {
     byId('results').hidden = byId('export').disabled = !hasTable;
     const [isInexact, missing] = [hasTable && trail.last.state !== 'exact', hasTable && trail.missingGroup()];
     byId('focus').disabled = !(isInexact && trail.followedGroup());
-    byId('carry-on').hidden = !isInexact || Boolean(running);
+    byId('carry-on').hidden = !isInexact || Boolean(running) || api.mayBeChange(query.sql, trail.last);
+    byId('run').disabled = isChanging();
     byId('seek').hidden = !missing;
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
     const asChart = byId('as-chart').checked;
     [byId('grid').hidden, byId('chart').hidden] = [asChart, !asChart];
-    if (trail?.last) drawVerdict(trail, query);
+    if (running?.signal.aborted) announce('thin', 'Cancelling', 'unless the change is being committed');
+    else if (trail?.last) drawVerdict(trail, query);
     if (hasTable) [plot, grid, ...(asChart ? [chart] : [])].forEach((part) => part.draw(trail));
   });
 }
 
 function run() {
   const sql = editor.text.trim();
-  if (!sql) return;
+  if (!sql || isChanging()) return;
   editor.dismissCompletions();
   query = {
     sql,
@@ -54,7 +64,7 @@ function run() {
     max_step: byId('slowly').checked ? 0.01 : undefined,
   };
   trail = new Trail();
-  remember(sql);
+  if (user) remember(user.name, sql);
   announce('thin', 'Starting', '');
   follow();
 }
@@ -70,20 +80,28 @@ async function follow() {
   try {
     for await (const update of api.updates(query, mine.signal, trail.last)) {
       if (running !== mine) return;
-      trail.add(update, performance.now() - began);
+      const isTooLate = mine.signal.aborted && update.state === 'exact';
+      const notice = isTooLate ? 'It was too late to cancel: the statement took effect.' : update.notice;
+      trail.add({ ...update, notice }, performance.now() - began);
       redraw();
     }
   } catch (error) {
+    const cancelled = mine.signal.aborted && error.name === 'AbortError';
     // What was shown still stands if the query merely could not be carried on.
-    if (running === mine && wasEnded && !mine.signal.aborted) {
+    if (running === mine && wasEnded && !cancelled) {
       trail.last = { ...trail.last, state: wasEnded, notice: `It could not carry on: ${error.message}` };
-    } else if (running === mine) showEnd(error, mine.signal.aborted);
+    } else if (running === mine) showEnd(error, cancelled);
   }
   if (running !== mine) return;
   running = null;
   byId('cancel').disabled = true;
   redraw();
   await refresh();
+}
+
+function cancel() {
+  running?.abort();
+  redraw();
 }
 
 /** To the chosen error if the chosen groups may not be there yet, and otherwise to exact. */
@@ -109,22 +127,30 @@ async function focus(group) {
 function showEnd(error, cancelled) {
   if (cancelled && trail.last) {
     trail.last = { ...trail.last, state: 'cancelled' };
+  } else if (trail.last?.rows.length && (error.transient !== false || trail.last.disconnected)) {
+    // An outage casts no doubt on the last estimate, as an error in the query would.
+    trail.last = { ...trail.last, state: 'interrupted', notice: error.message };
   } else {
     trail = null;
-    announce(...(cancelled ? ['thin', 'Cancelled', ''] : ['failed', 'Failed', '', error.message]));
+    const word = error instanceof api.UnknownOutcome ? 'Outcome unknown' : 'Failed';
+    announce(...(cancelled ? ['thin', 'Cancelled', ''] : ['failed', word, '', error.message]));
   }
   redraw();
 }
 
 async function refresh() {
   try {
-    const status = await api.status();
-    if (!byId('cluster-page').hidden) return drawCluster(status);
-    editor.learn(status.tables);
-    drawSidebar(status.tables, editor);
+    if (!byId('cluster-page').hidden) return drawCluster(await api.status(AbortSignal.timeout(STATUS_MS)), toast);
     const me = await api.me();
+    // The editor and the result are the last user's.
+    if (user && user.name !== me.name) return location.reload();
+    user = me;
     byId('me').textContent = visible(me.name);
-    await saved.draw(me);
+    const drawTables = ({ tables }) => {
+      editor.learn(tables);
+      drawSidebar(tables, editor, me.name);
+    };
+    await Promise.all([api.status().then(drawTables), saved.draw(me)]);
   } catch (error) {
     if (error.code !== 'unauthenticated') return drawUnreachable(error);
     await askToSignIn();
@@ -132,11 +158,12 @@ async function refresh() {
 }
 
 function showPage(name) {
+  byId('cluster-page').replaceChildren();
   for (const page of ['query', 'cluster']) {
     byId(`${page}-page`).hidden = page !== name;
     byId(`show-${page}`).ariaCurrent = page === name;
   }
-  refresh();
+  return refresh();
 }
 
 /** A link carries the query, never the token, and opening it runs nothing. */
@@ -158,9 +185,12 @@ const copy = (text) =>
     () => false,
   );
 
+let toastTimer;
+
 function toast(text) {
   byId('toast').textContent = text;
-  setTimeout(() => {
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => {
     byId('toast').textContent = '';
   }, 3000);
 }
@@ -175,7 +205,7 @@ function openLink() {
 }
 
 byId('run').onclick = run;
-byId('cancel').onclick = () => running?.abort();
+byId('cancel').onclick = cancel;
 byId('export').onclick = () => download(trail.last);
 byId('carry-on').onclick = carryOn;
 byId('focus').onclick = () => focus(trail.followedGroup());
@@ -185,17 +215,28 @@ byId('copy-token').onclick = copyToken;
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');
-wireSession(() => refresh().then(() => editor.view.focus()));
+wireSession(() => showPage('query').then(() => editor.view.focus()));
 addEventListener(
   'keydown',
   (event) => {
-    if (document.querySelector('dialog[open]')) return;
-    if (event.key === 'Escape' && event.target !== byId('find') && !editor.dismissCompletions())
-      running?.abort();
+    if (document.querySelector('dialog[open]') || byId('query-page').hidden) return;
+    if (event.key === 'Escape' && event.target !== byId('find') && !editor.dismissCompletions()) cancel();
     if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
       event.preventDefault();
       event.stopPropagation();
-      run();
+      if (!event.repeat) run();
+    }
+  },
+  { capture: true },
+);
+// A double click presses a button once. Its second click would repeat a change, or land on whichever button has
+// taken the first one's place.
+addEventListener(
+  'click',
+  (event) => {
+    if (event.detail > 1 && event.target.closest('button')) {
+      event.preventDefault();
+      event.stopPropagation();
     }
   },
   { capture: true },

@@ -3,14 +3,25 @@
 import * as api from './api.js';
 import { byId, element, visible } from './dom.js';
 
+const audience = (team) => (team === 'public' ? 'everybody' : team);
+
+/** Shows a dialog until it is closed. */
+function isConfirmed(id) {
+  const dialog = Object.assign(byId(id), { returnValue: '' });
+  dialog.showModal();
+  return new Promise((answer) => (dialog.onclose = () => answer(dialog.returnValue === 'confirm')));
+}
+
 export class Saved {
   /** The one that was last opened, which saving offers to replace. */
   opened = null;
+  /** Unless the user says who sees it, a query that is replaced stays shared as it was. */
+  hasChosenTeam = false;
 
   constructor(editor, toast) {
     Object.assign(this, { editor, toast });
     byId('save').onclick = () => this.ask();
-    byId('saving').onclose = ({ target }) => target.returnValue === 'save' && this.save();
+    byId('team').onchange = () => (this.hasChosenTeam = true);
   }
 
   async draw(me) {
@@ -22,7 +33,7 @@ export class Saved {
 
   entry(query) {
     const isMine = query.owner === this.me.name;
-    const whose = isMine ? ({ public: 'everybody' }[query.team] ?? query.team ?? '') : query.owner;
+    const whose = isMine ? (audience(query.team) ?? '') : query.owner;
     const open = () => {
       [this.editor.text, byId('until').value, this.opened] = [query.sql, query.until ?? '', query];
     };
@@ -42,7 +53,7 @@ export class Saved {
     );
   }
 
-  ask() {
+  async ask() {
     const teams = [
       ['', 'Only me'],
       ...this.me.groups.map((group) => [group, group]),
@@ -51,13 +62,24 @@ export class Saved {
     byId('team').replaceChildren(...teams.map(([value, text]) => element('option', { value }, text)));
     const own = this.opened?.owner === this.me.name ? this.opened : {};
     [byId('query-name').value, byId('team').value] = [own.name ?? '', own.team ?? ''];
-    byId('saving').returnValue = '';
-    byId('saving').showModal();
+    this.hasChosenTeam = false;
+    if (await isConfirmed('saving')) await this.save().catch(({ message }) => this.toast(message));
   }
 
-  save() {
-    const [name, team] = [byId('query-name').value.trim(), byId('team').value || null];
-    const query = { sql: this.editor.text, until: Number(byId('until').value) || null, team };
+  async save() {
+    const name = byId('query-name').value.trim();
+    const [until, team] = [Number(byId('until').value) || null, byId('team').value || null];
+    const query = { sql: this.editor.text, until, team };
+    // The list on the page lacks what another tab has saved since.
+    const old = (await api.saved()).find((one) => one.owner === this.me.name && one.name === name);
+    if (old) {
+      if (!this.hasChosenTeam) query.team = old.team;
+      const [before, after] = [old, query].map((one) => audience(one.team) ?? 'you alone');
+      const sharing = before === after ? `still be seen by ${after}` : `be seen by ${after}, instead of ${before}`;
+      byId('replacing-question').textContent = visible(`Replace your query ${name}? It will ${sharing}.`);
+      byId('replaced-sql').textContent = old.sql;
+      if (!(await isConfirmed('replacing'))) return;
+    }
     this.opened = { ...query, name, owner: this.me.name };
     return this.attempt(api.save(name, query), `Saved as ${name}.`);
   }

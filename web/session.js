@@ -2,6 +2,7 @@
 
 import * as api from './api.js';
 import { byId } from './dom.js';
+import { forgetHistory } from './history.js';
 
 /** Why the provider's sign-in failed, until it has been shown. */
 let refusal = '';
@@ -9,6 +10,9 @@ let refusal = '';
 export function wireSession(onSignIn) {
   byId('sign-out').onclick = () => {
     api.setToken('');
+    forgetHistory();
+    // A link that was copied has left its SQL in the address.
+    history.replaceState(null, '', location.pathname);
     location.reload();
   };
   byId('sign-in').onclose = () => {

@@ -1,16 +1,12 @@
-// The tables, examples made up from their columns, and this browser's history of queries.
+// The tables, examples made up from their columns, and the user's history of queries.
 
 import { compact } from './digits.js';
 import { byId, element } from './dom.js';
-
-const HISTORY = 50;
-/** A browser's storage is small, and refuses what does not fit. */
-const LONGEST_KEPT = 20_000;
+import { historyOf } from './history.js';
 
 const quoted = (name) => (/^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
-const history = () => JSON.parse(localStorage.getItem('history') ?? '[]');
 
-export function drawSidebar(tables, editor) {
+export function drawSidebar(tables, editor, user) {
   const offer = ([label, sql]) =>
     element(
       'button',
@@ -42,15 +38,7 @@ export function drawSidebar(tables, editor) {
   );
   if (!tables.length) byId('tables').append('None yet. Add one with ballpark load.');
   byId('examples').replaceChildren(...examples(tables).map(offer));
-  byId('history').replaceChildren(...history().map((sql) => offer([sql, sql])));
-}
-
-export function remember(sql) {
-  if (sql.length > LONGEST_KEPT) return;
-  localStorage.setItem(
-    'history',
-    JSON.stringify([sql, ...history().filter((old) => old !== sql)].slice(0, HISTORY)),
-  );
+  byId('history').replaceChildren(...historyOf(user).map((sql) => offer([sql, sql])));
 }
 
 /** For the largest tables: a join on their shard key, a grouping, and a course over time. */

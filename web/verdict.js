@@ -1,5 +1,6 @@
 // The line above the result, which says how far it can be trusted, and the progress of each input.
 
+import { mayBeChange } from './api.js';
 import { count, percent, seconds } from './digits.js';
 import { byId, element, visible } from './dom.js';
 import { MAX_ROWS } from './grid.js';
@@ -30,7 +31,7 @@ export function drawVerdict(trail, query) {
   );
 }
 
-function judge(update, msToExact, { focus, largest }) {
+function judge(update, msToExact, { sql, focus, largest }) {
   const { state, rows, groups, unreachable, relative_error: error } = update;
   const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
   const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : bySize;
@@ -57,14 +58,16 @@ function judge(update, msToExact, { focus, largest }) {
           : `no copy of ${count(unreachable.length, 'partition')} answers, so the bounds are held`,
       ];
     case 'running':
+      if (mayBeChange(sql, update)) return ['thin', 'Running'];
       if (update.notice && !rows.length) return ['thin', 'Running', 'no rows until it is exact', left];
       return error === null
         ? ['thin', 'Not enough data yet', shown, left]
         : ['estimate', 'Estimating', bounds, shown, left];
     default:
+      if (mayBeChange(sql, update)) return ['thin', 'Cancelled', 'nothing was changed'];
       return [
         error === null ? 'thin' : 'estimate',
-        state === 'stopped' ? 'Estimate' : 'Cancelled',
+        { stopped: 'Estimate', interrupted: 'Interrupted', cancelled: 'Cancelled' }[state],
         'not exact',
         bounds,
         shown,

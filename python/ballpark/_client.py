@@ -24,7 +24,7 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
-from ._connection import Coordinators, Error
+from ._connection import Coordinators, Error, Interrupted
 from ._embedded import Embedded
 from ._update import Update
 
@@ -220,8 +220,9 @@ class Query:
                     if update.state != "running" or time.monotonic() > drawn_at + 0.1:
                         place.update(update)
                         drawn_at = time.monotonic()
-        except KeyboardInterrupt:
-            if update:
+        except KeyboardInterrupt as interrupt:
+            changed_nothing = isinstance(interrupt, Interrupted) and interrupt.committed is False
+            if update and (changed_nothing or ONLY_READS.match(self._request["sql"])):
                 place.update(update._cancelled())
             raise
 
@@ -253,11 +254,7 @@ class Query:
                 url = self._coordinators.choose_alive(GLANCE if repeatable else SILENCE)
                 with self._coordinators.request(url, "/v1/query", body, patience) as reply:
                     has_begun = True
-                    for line in reply:
-                        fields = json.loads(line)
-                        if "error" in fields:
-                            raise Error(**fields["error"])
-                        fields["rows"] = _read_rows(reply, fields["row_count"])
+                    for fields in _read_updates(reply) if repeatable else self._follow_change(url, reply):
                         # While a coordinator replays, what has been shown is still the newest answer.
                         if fields["resume"] == resume and not fields["rows"] and fields["state"] != "exact":
                             fields = {**last, "state": fields["state"], "unreachable": fields["unreachable"]}
@@ -269,6 +266,10 @@ class Query:
                         if fields["resume"] != resume:
                             failures = 0
                     raise ConnectionError("it closed the connection")
+            except KeyboardInterrupt as interrupt:
+                if repeatable or isinstance(interrupt, Interrupted):
+                    raise
+                raise Interrupted(None) from None
             except Error as error:
                 failures += 1
                 hopeless = (
@@ -287,6 +288,18 @@ class Query:
                     raise
                 if failures % len(self._coordinators) == 0:
                     time.sleep(_pause(failures // len(self._coordinators), error))
+
+    def _follow_change(self, url: str, reply: HTTPResponse) -> Iterator[dict[str, Any]]:
+        """On Ctrl-C the connection stays open until the outcome is known, since closing it could cut a commit short."""
+        query_id = None
+        try:
+            for fields in _read_updates(reply):
+                query_id = fields["query_id"]
+                yield fields
+        except KeyboardInterrupt:
+            if query_id is None:
+                raise
+            raise Interrupted(self._coordinators.cancel_change(url, query_id, OUTAGE)) from None
 
 
 def _with_index(frame: Any) -> Any:
@@ -312,6 +325,14 @@ def _require_one_kind_of_time(frame: Any, schema: pa.Schema) -> None:
                     raise ValueError(f"the column {field.name!r} has the number {value} among its times; convert it")
                 if getattr(value, "nanosecond", 0) > 0:
                     raise ValueError(f"the column {field.name!r} has nanoseconds, which would be lost; round it first")
+
+
+def _read_updates(reply: HTTPResponse) -> Iterator[dict[str, Any]]:
+    for line in reply:
+        fields = json.loads(line)
+        if "error" in fields:
+            raise Error(**fields["error"])
+        yield {**fields, "rows": _read_rows(reply, fields["row_count"])}
 
 
 def _read_rows(reply: HTTPResponse, count: int) -> pa.Table:

@@ -16,6 +16,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import urlsplit
 
 PASS_OVER_SECONDS = 20
+COMMIT_POLL_SECONDS = 0.25
 
 
 class Error(Exception):
@@ -25,6 +26,21 @@ class Error(Exception):
         super().__init__(message)
         self.code = code
         self.transient = transient
+
+
+class Interrupted(KeyboardInterrupt):
+    """Ctrl-C during a change. `committed` says whether the change was made, and is None if that is not known."""
+
+    def __init__(self, committed: bool | None) -> None:
+        super().__init__(committed)
+        self.committed = committed
+
+    def __str__(self) -> str:
+        return {
+            True: "it was too late to cancel: the change was committed",
+            False: "the statement was cancelled, and changed nothing",
+            None: "it may have taken effect, so look before you run it again",
+        }[self.committed]
 
 
 class Coordinators:
@@ -55,9 +71,15 @@ class Coordinators:
 
     @contextmanager
     def request(
-        self, url: str, path: str, body: bytes | Iterable[bytes] | None, patience: float, slow: bool = False
+        self,
+        url: str,
+        path: str,
+        body: bytes | Iterable[bytes] | None,
+        patience: float,
+        slow: bool = False,
+        method: str | None = None,
     ) -> Iterator[HTTPResponse]:
-        """A POST, or a GET if there is no body. Fails after `patience` seconds of silence.
+        """By default a POST, or a GET if there is no body. Fails after `patience` seconds of silence.
 
         A `slow` reply is awaited while its sender is alive.
         """
@@ -69,7 +91,7 @@ class Coordinators:
                     "Authorization": f"Bearer {self._token}",
                     "Accept": "application/vnd.ballpark.arrow",
                 }
-                method = "GET" if body is None else "POST"
+                method = method or ("GET" if body is None else "POST")
                 connection.request(method, urlsplit(url).path.rstrip("/") + path, body, headers)
             with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:
@@ -84,6 +106,20 @@ class Coordinators:
             raise
         finally:
             connection.close()
+
+    def cancel_change(self, url: str, query_id: str, patience: float) -> bool | None:
+        """Cancels a change, or else waits for its commit. Returns whether it was committed, if that can be learned."""
+        # A second Ctrl-C ends the wait.
+        with suppress(KeyboardInterrupt):
+            while True:
+                try:
+                    with self.request(url, f"/v1/query/{query_id}", None, patience, method="DELETE"):
+                        return False
+                except Error as error:
+                    if error.code != "committing":
+                        return True if error.code == "committed" else None
+                time.sleep(COMMIT_POLL_SECONDS)
+        return None
 
     def _slow_reply(self, connection: HTTPConnection, url: str, patience: float) -> HTTPResponse:
         """Another thread reads, since under TLS a socket is readable before there is any reply."""

@@ -19,7 +19,7 @@ from urllib.parse import urlsplit
 
 import duckdb
 import pytest
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import expect, sync_playwright
 
 ROOT = Path(__file__).parents[2]
 BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
@@ -171,6 +171,20 @@ def cluster(tmp_path_factory, reference):
 def browser():
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser, cluster):
+    """Every test also requires that no script fails, no dialog opens, and nothing comes from elsewhere."""
+    with browser.new_context(viewport={"width": 1280, "height": 800}) as context:
+        page, troubles = context.new_page(), []
+        page.on("pageerror", troubles.append)
+        page.on("dialog", troubles.append)
+        page.on("request", lambda request: cluster.urls[0] in request.url or troubles.append(request))
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        expect(page.locator("#tables")).to_contain_text("sales")
+        yield page
+        assert not troubles
 
 
 @pytest.fixture

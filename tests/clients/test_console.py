@@ -11,20 +11,6 @@ from playwright.sync_api import expect
 expect.set_options(timeout=60_000)
 
 
-@pytest.fixture
-def page(browser, cluster):
-    """Every test also requires that no script fails, no dialog opens, and nothing comes from elsewhere."""
-    with browser.new_context(viewport={"width": 1280, "height": 800}) as context:
-        page, troubles = context.new_page(), []
-        page.on("pageerror", troubles.append)
-        page.on("dialog", troubles.append)
-        page.on("request", lambda request: cluster.urls[0] in request.url or troubles.append(request))
-        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
-        expect(page.locator("#tables")).to_contain_text("sales")
-        yield page
-        assert not troubles
-
-
 def run(page, sql):
     page.get_by_label("SQL").fill(sql)
     page.keyboard.press("Control+Enter")

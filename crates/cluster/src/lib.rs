@@ -1,6 +1,7 @@
 //! Rounds and the merge tree; loading and repair.
 
 mod access;
+mod cancellation;
 mod clock;
 mod coordinator;
 mod copies;
@@ -19,6 +20,7 @@ mod worker;
 pub use access::history::{HistoryEntry, require_history_columns};
 pub use access::{Caller, Role, read_setting};
 pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
+pub use cancellation::Cancellation;
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_cluster::{Caller, Coordinator, HistoryEntry, Update};
+use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Update};
 use ballpark_error::{Error, Result};
 
 use crate::gateway::Gateway;
@@ -15,6 +15,8 @@ pub struct Audit {
     coordinator: Arc<Coordinator>,
     began: Instant,
     pub entry: HistoryEntry,
+    /// That of a statement, until its outcome is known.
+    pub unfinished: Option<Cancellation>,
 }
 
 impl Gateway {
@@ -23,7 +25,7 @@ impl Gateway {
             outcome: "cancelled".into(),
             ..HistoryEntry::new(&caller.name, action, statement)
         };
-        Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry }
+        Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry, unfinished: None }
     }
 }
 
@@ -33,6 +35,7 @@ impl Audit {
     }
 
     pub fn refused(&mut self, error: &Error) {
+        self.unfinished = None;
         self.entry.outcome = if error.code == "forbidden" { "forbidden" } else { "failed" }.into();
         self.entry.error = Some(error.to_string());
     }
@@ -46,6 +49,7 @@ impl Audit {
             entry.usable_ms.get_or_insert(update.elapsed.as_millis() as u64);
         }
         if update.state.is_final() {
+            self.unfinished = None;
             (entry.outcome, entry.error) =
                 (update.state.name().into(), update.error.as_ref().map(Error::to_string));
         }
@@ -54,6 +58,10 @@ impl Audit {
 
 impl Drop for Audit {
     fn drop(&mut self) {
+        if self.unfinished.as_ref().is_some_and(|statement| !statement.cancel()) {
+            let message = "its client left during the commit, so it may have taken effect";
+            self.refused(&Error::transient("outcome_unknown", message));
+        }
         let elapsed_ms = self.began.elapsed().as_millis() as u64;
         self.coordinator.record(HistoryEntry { elapsed_ms, ..std::mem::take(&mut self.entry) });
     }

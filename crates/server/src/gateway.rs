@@ -114,13 +114,14 @@ impl Gateway {
     /// Dropping the stream cancels the query.
     pub async fn query(
         &self,
-        request: QueryRequest,
+        mut request: QueryRequest,
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<BoxStream<'static, Update>> {
         let mut audit =
             self.audit(caller, if request.resume.is_some() { "resume" } else { "query" }, &request.sql);
         audit.entry.client = earshot.address();
+        audit.unfinished = Some(request.cancellation.get_or_insert_default().clone());
         let starting = async {
             check_length(&request.sql)?;
             let is_whole = request.resume.is_some() || self.gather_history_for(&request.sql, caller).await;

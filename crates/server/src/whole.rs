@@ -12,7 +12,7 @@ use std::time::Instant;
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
-use ballpark_cluster::{Caller, QueryRequest, State, Unread, Update, checked, checked_pieces};
+use ballpark_cluster::{Caller, Cancellation, QueryRequest, State, Unread, Update, checked, checked_pieces};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
@@ -75,10 +75,15 @@ impl Gateway {
         &self,
         sql: &str,
         load_id: &str,
+        cancellation: &Cancellation,
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<(Whole, String)> {
-        let request = QueryRequest { load_id: Some(load_id.into()), ..QueryRequest::new(sql) };
+        let request = QueryRequest {
+            load_id: Some(load_id.into()),
+            cancellation: Some(cancellation.clone()),
+            ..QueryRequest::new(sql)
+        };
         let last = self.last_of(request, caller, earshot).await?;
         Ok((of_a_change(&last), lines_of(&last).next().unwrap_or_default().into()))
     }

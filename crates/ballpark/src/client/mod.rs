@@ -19,6 +19,7 @@ mod connection;
 mod digits;
 mod export;
 mod files;
+mod interrupt;
 mod load;
 mod query;
 mod shell;

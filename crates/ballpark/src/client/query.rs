@@ -9,9 +9,9 @@ use futures::TryStreamExt;
 use serde_json::Value;
 
 use super::connection::Client;
-use super::files;
 use super::table::{Screen, frame};
 use super::update::{Cell, Query, State, Update};
+use super::{files, interrupt};
 
 const FRAME: Duration = Duration::from_millis(50);
 const ROWS_LOGGED: usize = 3;
@@ -69,6 +69,9 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let mut last = None;
     let following = async {
         let mut updates = client.query(query);
+        if !only_reads {
+            updates = interrupt::cancel_on_ctrl_c(client.clone(), updates)?;
+        }
         let (mut drawn_at, mut logged_error) = (None::<Instant>, f64::INFINITY);
         while let Some(update) = updates.try_next().await? {
             if format == Format::Ndjson {
@@ -98,7 +101,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     };
     tokio::select! {
         is_wanted = following => if !is_wanted? { return Ok(()) },
-        _ = tokio::signal::ctrl_c() => last.iter_mut().for_each(|update| update.state = State::Cancelled),
+        _ = tokio::signal::ctrl_c(), if only_reads => last.iter_mut().for_each(|update| update.state = State::Cancelled),
     }
 
     let cancelled = || Error::user("cancelled", "the query was cancelled");

@@ -7,6 +7,7 @@ use serde_json::{Map, Value, json};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Update {
+    pub query_id: String,
     pub state: State,
     pub elapsed_ms: u64,
     pub resume: Option<String>,

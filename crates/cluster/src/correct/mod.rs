@@ -15,7 +15,6 @@ mod undo;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::AsArray;
 use ballpark_catalog::{Change, Correction, Deletion, Publication, Snapshot, Stored, Table};
@@ -31,7 +30,7 @@ pub(crate) use self::retention::NewestDays;
 use crate::copies::{Fleet, blocking, with};
 use crate::load::{Build, Delivery, Source, stretches};
 use crate::query::until;
-use crate::{Coordinator, Located, WorkerNode};
+use crate::{Cancellation, Coordinator, Located, WorkerNode};
 
 const EXAMINED_AT_ONCE: usize = 64;
 /// Segments of one partition are rewritten together, up to so many rows.
@@ -48,8 +47,7 @@ pub(crate) struct Besides {
     pub expired: Option<retention::Expiry>,
     /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
-    /// Set while the change may have been made. At any other time, dropping the correction changes nothing.
-    pub commits: Arc<AtomicBool>,
+    pub cancellation: Cancellation,
 }
 
 pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -90,7 +88,7 @@ impl Coordinator {
                 Err(error)
                     if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() =>
                 {
-                    besides.commits.store(false, Relaxed)
+                    besides.cancellation.abort_commit()
                 }
                 outcome => break outcome,
             }
@@ -169,7 +167,7 @@ impl Coordinator {
         let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
         let change =
             Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
-        besides.commits.store(true, Relaxed);
+        besides.cancellation.begin_commit()?;
         self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
     }
 

@@ -120,7 +120,7 @@ impl Coordinator {
     /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced on enough
     /// hosts and every later query will see them. A repeated load is only read, to see that it has the same rows.
     pub async fn load(&self, request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
-        self.load_telling(request, rows, || {}).await
+        self.load_telling(request, rows, || Ok(())).await
     }
 
     /// Until it has called `before_commit`, dropping this changes nothing.
@@ -128,7 +128,7 @@ impl Coordinator {
         &self,
         mut request: LoadRequest,
         rows: Rows<'_>,
-        before_commit: impl FnOnce(),
+        before_commit: impl FnOnce() -> Result<()>,
     ) -> Result<Loaded> {
         let overloaded =
             |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
@@ -179,7 +179,7 @@ impl Coordinator {
             let carried = self.refreshes_for(&table, delivery.placed()).await;
             self.require_writer(request.writer.as_ref(), &request.table)?;
             self.require_reader(request.writer.as_ref(), &table.name)?;
-            before_commit();
+            before_commit()?;
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
             self.witness_load(loaded.snapshot).await.map(|()| loaded)

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
+use super::registry::CancelOutcome;
 use super::{RunningQuery, admission, interrupts, nonces, steer};
 use crate::{Caller, Coordinator};
 
@@ -54,8 +55,7 @@ impl Cancel {
 impl Request for Cancel {
     const METHOD: &'static str = "cancel";
     const WORKERS_MAY_ASK: bool = true;
-    /// Whether there was such a query.
-    type Reply = bool;
+    type Reply = CancelOutcome;
 }
 
 /// Asks a worker to pass a cancel on to the coordinator at an address.
@@ -67,7 +67,7 @@ struct Relay {
 
 impl Request for Relay {
     const METHOD: &'static str = "relay_cancel";
-    type Reply = bool;
+    type Reply = CancelOutcome;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,20 +94,21 @@ impl Undelivered {
 /// The latest cancels that found their query. A copy that comes by another way finds the query gone, and its
 /// reply may be the first to get back.
 #[derive(Default)]
-struct Obeyed(Mutex<VecDeque<Uuid>>);
+struct Obeyed(Mutex<VecDeque<(Uuid, CancelOutcome)>>);
 
 impl Obeyed {
-    /// Whether the cancel found its query, now or before.
-    fn once(&self, id: Uuid, cancel: impl FnOnce() -> bool) -> bool {
+    /// What the cancel found, now or before.
+    fn once(&self, id: Uuid, cancel: impl FnOnce() -> CancelOutcome) -> CancelOutcome {
         let mut obeyed = self.0.lock();
-        if !obeyed.contains(&id) {
-            if !cancel() {
-                return false;
-            }
-            obeyed.push_front(id);
+        if let Some(&(_, outcome)) = obeyed.iter().find(|(earlier, _)| *earlier == id) {
+            return outcome;
+        }
+        let outcome = cancel();
+        if outcome != CancelOutcome::NotFound {
+            obeyed.push_front((id, outcome));
             obeyed.truncate(MAX_OBEYED);
         }
-        true
+        outcome
     }
 }
 
@@ -118,9 +119,10 @@ pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>)
     steer::routes(interrupts::routes(router, coordinator), coordinator)
         .call(move |cancel: Cancel| {
             let is_genuine = signer.has_signed(Cancel::METHOD, &cancel.signed_part(), &cancel.signature);
-            ready(Ok(
-                is_genuine && obeyed.once(cancel.id, || to_cancel.cancel(&cancel.query_id, &cancel.caller))
-            ))
+            ready(Ok(match is_genuine {
+                true => obeyed.once(cancel.id, || to_cancel.cancel(&cancel.query_id, &cancel.caller)),
+                false => CancelOutcome::NotFound,
+            }))
         })
         .call(move |List(caller)| ready(Ok(to_list.list(&caller))))
 }
@@ -138,7 +140,7 @@ pub(super) fn unknown_query(query_id: &str) -> Error {
 }
 
 impl Coordinator {
-    /// Stops a query of the caller's, or anyone's for an admin, wherever it runs.
+    /// Stops a query of the caller's, or anyone's for an admin, wherever it runs. If this succeeds, the query changes nothing.
     pub async fn cancel(&self, query_id: &str, caller: &Caller) -> Result<()> {
         let here = self.queries.registry.cancel(query_id, caller);
         let mut cancel = Cancel {
@@ -150,8 +152,20 @@ impl Coordinator {
         cancel.signature = self.catalog.signer().sign(Cancel::METHOD, &cancel.signed_part());
         let others = self.others().into_iter().map(|to| Relay { to, cancel: cancel.clone() }).collect_vec();
         let answers = join_all(others.iter().map(|other| self.deliver(other))).await;
-        if here || answers.contains(&Some(true)) {
-            return Ok(());
+        let too_late = |code, why| {
+            tracing::info!(query_id, code, "too late to cancel");
+            Err(Error::user(code, format!("it is too late to cancel {query_id}: {why}")))
+        };
+        match answers.iter().flatten().copied().fold(here, Ord::max) {
+            CancelOutcome::NotFound => {}
+            CancelOutcome::Cancelled => return Ok(()),
+            CancelOutcome::Committing => {
+                return too_late(
+                    "committing",
+                    "its change is being committed; ask again to see whether that succeeds",
+                );
+            }
+            CancelOutcome::Committed => return too_late("committed", "its change was committed"),
         }
         if !answers.contains(&None) {
             return Err(unknown_query(query_id));
@@ -193,8 +207,8 @@ impl Coordinator {
         self.queries.undelivered.add(cancels);
     }
 
-    /// Whether that coordinator had the query, if it could be asked.
-    async fn deliver(&self, relay: &Relay) -> Option<bool> {
+    /// What the cancel found at that coordinator, if it could be asked.
+    async fn deliver(&self, relay: &Relay) -> Option<CancelOutcome> {
         let known = self.catalog.known();
         let workers = known.workers.values().filter(|worker| !self.peers.is_silent(&worker.address));
         let workers = workers.choose_multiple(&mut rand::rng(), RELAYS);
@@ -217,8 +231,8 @@ mod tests {
     #[test]
     fn every_copy_of_a_cancel_gets_the_reply_of_the_first() {
         let (obeyed, id) = (Obeyed::default(), Uuid::new_v4());
-        assert!(obeyed.once(id, || true));
-        assert!(obeyed.once(id, || false));
-        assert!(!obeyed.once(Uuid::new_v4(), || false));
+        assert_eq!(obeyed.once(id, || CancelOutcome::Cancelled), CancelOutcome::Cancelled);
+        assert_eq!(obeyed.once(id, || CancelOutcome::NotFound), CancelOutcome::Cancelled);
+        assert_eq!(obeyed.once(Uuid::new_v4(), || CancelOutcome::NotFound), CancelOutcome::NotFound);
     }
 }

@@ -289,6 +289,7 @@ impl Coordinator {
         let room = self.queries.planner.room_for(&request.sql);
         let (plan, caller) = (self.planning(request, snapshot.clone(), now, caller), caller.clone());
         let (id, is_resumed) = (request.load_id.clone(), request.resume.is_some());
+        let cancellation = request.cancellation.clone().unwrap_or_default();
         async move {
             let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
             if is_resumed && statement::is_change(&statement) {
@@ -297,7 +298,7 @@ impl Coordinator {
                     "a change cannot be resumed; look whether it took effect",
                 ));
             }
-            self.prepare(statement, id.as_deref(), &caller).await
+            self.prepare(statement, id.as_deref(), &cancellation, &caller).await
         }
     }
 

@@ -21,7 +21,6 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
-use tokio_util::sync::CancellationToken;
 
 use super::admission::{Class, Ticket};
 use super::pacing::MOST_STEPS;
@@ -32,6 +31,7 @@ use super::run::Ending;
 use super::statement::Query;
 use super::steer::Refocus;
 use super::{QueryRequest, State, Unread, Update};
+use crate::Cancellation;
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
 const BACKLOG: usize = 4;
@@ -90,7 +90,7 @@ pub(super) struct Feed {
     updates: broadcast::Receiver<Update>,
     pub latest: Arc<Mutex<Update>>,
     pub began: Instant,
-    cancellation: CancellationToken,
+    cancellation: Cancellation,
     refocus: LatestRefocus,
     reach: LatestReach,
     /// The last answer that was made again: the one that it stands for, and the focus that it shows.
@@ -132,7 +132,8 @@ impl Publisher {
         };
         let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
         let latest = Arc::new(Mutex::new(next.clone()));
-        let (refocus, cancellation) = (LatestRefocus::default(), Default::default());
+        let (refocus, cancellation) =
+            (LatestRefocus::default(), request.cancellation.clone().unwrap_or_default());
         let reach = LatestReach::default();
         let feed = Feed {
             updates: receiver,
@@ -394,7 +395,7 @@ fn plain(rows: RecordBatch, error: Option<f64>) -> Arc<Answer> {
 }
 
 impl Feed {
-    pub fn cancellation(&self) -> CancellationToken {
+    pub fn cancellation(&self) -> Cancellation {
         self.cancellation.clone()
     }
 

@@ -1,21 +1,32 @@
 //! The queries in progress on this coordinator, and how many it admits, in all and of each user.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
 use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
+use serde::{Deserialize, Serialize};
 
 use super::online::USABLE;
 use super::publisher::Feed;
 use super::steer::{Helm, Steer};
 use super::{RunningQuery, State, Update};
-use crate::Caller;
+use crate::{Caller, Cancellation};
 
 /// Ten times the analysts that Ballpark is built for. Beyond it, waiting would help nobody.
 const MAX_QUERIES: usize = 2000;
+/// How many committed changes are remembered for cancels that come after their end.
+const MAX_COMMITTED: usize = 4096;
+
+/// What a cancel found. Of several coordinators' answers, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum CancelOutcome {
+    NotFound,
+    Cancelled,
+    Committing,
+    Committed,
+}
 
 #[derive(Default)]
 pub(super) struct Registry(Mutex<Places>);
@@ -26,6 +37,8 @@ struct Places {
     taken: BTreeMap<u64, Option<Entry>>,
     by_user: HashMap<String, BTreeSet<u64>>,
     issued: u64,
+    /// The id and the owner of each of the latest changes that succeeded.
+    committed: VecDeque<(String, String)>,
 }
 
 struct Entry {
@@ -34,7 +47,7 @@ struct Entry {
     sql: String,
     began: Instant,
     latest: Arc<Mutex<Update>>,
-    cancellation: CancellationToken,
+    cancellation: Cancellation,
     helm: Helm,
 }
 
@@ -86,13 +99,16 @@ impl Registry {
         self.0.lock().taken.values().flatten().map(|entry| entry.latest.lock().snapshot).min()
     }
 
-    /// Whether there was such a query. Another's is not to be told from none.
-    pub fn cancel(&self, query_id: &str, caller: &Caller) -> bool {
+    /// Another's query is not to be told from none.
+    pub fn cancel(&self, query_id: &str, caller: &Caller) -> CancelOutcome {
         let places = self.0.lock();
-        places.named(query_id, caller).map(|entry| entry.cancellation.cancel()).count() > 0
+        if places.committed.iter().any(|(id, owner)| id == query_id && caller.oversees(owner)) {
+            return CancelOutcome::Committed;
+        }
+        places.named(query_id, caller).map(Entry::cancel).max().unwrap_or(CancelOutcome::NotFound)
     }
 
-    /// Likewise.
+    /// Whether the caller has such a query.
     pub fn steer(&self, Steer { query_id, caller, interest }: &Steer) -> Result<bool> {
         let places = self.0.lock();
         places
@@ -113,14 +129,20 @@ impl Places {
     fn supersede(&mut self, user: &str, query_id: &str) -> Option<()> {
         let is_it = |place: &&u64| self.taken[place].as_ref().is_some_and(|entry| entry.query_id == query_id);
         let place = *self.by_user.get(user)?.iter().find(is_it)?;
-        self.release(user, place).map(|entry| entry.cancellation.cancel())
+        self.release(user, place)?.cancel();
+        Some(())
     }
 
     fn release(&mut self, user: &str, place: u64) -> Option<Entry> {
         if self.by_user.get_mut(user).is_some_and(|own| own.remove(&place) && own.is_empty()) {
             self.by_user.remove(user);
         }
-        self.taken.remove(&place)?
+        let entry = self.taken.remove(&place)??;
+        if entry.is_committed() {
+            self.committed.push_front((entry.query_id.clone(), entry.owner.clone()));
+            self.committed.truncate(MAX_COMMITTED);
+        }
+        Some(entry)
     }
 
     fn named(&self, query_id: &str, caller: &Caller) -> impl Iterator<Item = &Entry> {
@@ -130,6 +152,20 @@ impl Places {
 }
 
 impl Entry {
+    fn cancel(&self) -> CancelOutcome {
+        if self.cancellation.cancel() {
+            CancelOutcome::Cancelled
+        } else if self.is_committed() {
+            CancelOutcome::Committed
+        } else {
+            CancelOutcome::Committing
+        }
+    }
+
+    fn is_committed(&self) -> bool {
+        self.cancellation.is_committing() && self.latest.lock().state == State::Exact
+    }
+
     fn is_usable(&self) -> bool {
         self.latest.lock().answer.error.is_some_and(|error| error.stated <= USABLE)
     }
@@ -164,14 +200,14 @@ impl Admitted {
     }
 
     /// For what is still to be computed from the answer of a query that has ended. It goes by that query's id.
-    pub fn list_sequel(&self, sql: &str, ended: &Update) -> CancellationToken {
+    pub fn list_sequel(&self, sql: &str, ended: &Update) -> Cancellation {
         let entry = Entry {
             query_id: ended.query_id.clone(),
             owner: self.user.clone(),
             sql: sql.into(),
             began: Instant::now().checked_sub(ended.elapsed).unwrap_or_else(Instant::now),
             latest: Arc::new(Mutex::new(Update { state: State::Running, ..ended.clone() })),
-            cancellation: CancellationToken::new(),
+            cancellation: Cancellation::default(),
             helm: Helm::default(),
         };
         let cancellation = entry.cancellation.clone();

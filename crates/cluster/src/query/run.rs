@@ -18,7 +18,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use super::analysis::Analysis;
 use super::nested::{Nested, Outer};
@@ -28,7 +27,7 @@ use super::steer::SharedInterest;
 use super::waiting::ESTRANGED;
 use super::{QueryRequest, State};
 use crate::reachability::Verdict;
-use crate::{Caller, Coordinator, exact};
+use crate::{Caller, Cancellation, Coordinator, exact};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_WAIT: Duration = Duration::from_millis(500);
@@ -89,7 +88,7 @@ impl Run {
         mut self,
         query: Either<Query, BoxFuture<'static, Result<Query>>>,
         timeout: Option<Duration>,
-        cancellation: CancellationToken,
+        cancellation: Cancellation,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) {
         let running = async {
@@ -113,7 +112,7 @@ impl Run {
                     .await
                     .map(Some),
                 Query::Writes(write) => {
-                    let outcome = self.write(&write, timeout, has_client).await?;
+                    let outcome = self.write(&write, timeout, &cancellation, has_client).await?;
                     Ok(Some(Ending::Exact(lines("result", [outcome]))))
                 }
             }

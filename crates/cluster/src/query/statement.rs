@@ -9,7 +9,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
 use super::write::with_advice;
-use crate::{Caller, Coordinator, Role};
+use crate::{Caller, Cancellation, Coordinator, Role};
 
 pub(super) enum Query {
     Answered(RecordBatch),
@@ -100,8 +100,13 @@ impl Coordinator {
         &self,
         statement: Statement,
         id: Option<&str>,
+        cancellation: &Cancellation,
         caller: &Caller,
     ) -> Result<Query> {
+        // A write is only authorized here. Every other change is committed here too.
+        if is_change(&statement) && !matches!(statement, Statement::Write(_)) {
+            cancellation.begin_commit()?;
+        }
         let (statement, analyze) = match statement {
             Statement::ExplainAnalyze(inner) => (*inner, true),
             other => (other, false),

@@ -10,6 +10,7 @@ use ballpark_plan::{Avoided, Source};
 use serde::{Deserialize, Serialize};
 
 use super::Unread;
+use crate::Cancellation;
 
 /// Reads from the JSON body of a query request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +40,9 @@ pub struct QueryRequest {
     /// For the rows that it adds, or the table or view that it makes. It is random.
     #[serde(skip)]
     pub load_id: Option<String>,
+    /// For a caller that must know, when it drops the statement, whether its commit has begun.
+    #[serde(skip)]
+    pub cancellation: Option<Cancellation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +76,7 @@ impl Default for QueryRequest {
             without: Vec::new(),
             may_leave: false,
             load_id: None,
+            cancellation: None,
         }
     }
 }

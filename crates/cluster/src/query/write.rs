@@ -2,7 +2,6 @@
 //! it is never resumed. While its client is out of reach, the work that leads up to the change is put off.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -14,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::run::{Run, overdue, until};
 use crate::correct::Besides;
-use crate::{Caller, LoadRequest, Role, Rows};
+use crate::{Caller, Cancellation, LoadRequest, Role, Rows};
 
 /// Whatever can lose rows takes the role that may drop a table.
 pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
@@ -45,13 +44,16 @@ impl Run {
         &mut self,
         write: &Write,
         timeout: Option<Duration>,
+        cancellation: &Cancellation,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
-        let commits = Arc::new(AtomicBool::new(matches!(write, Write::Define { .. })));
-        let changing = self.change(write, timeout, &commits, has_client);
+        if matches!(write, Write::Define { .. }) {
+            cancellation.begin_commit()?;
+        }
+        let changing = self.change(write, timeout, cancellation, has_client);
         match coordinator.unless_cut_off(changing, "nothing was changed, so run this on another").await {
-            Err(error) if error.code == "cut_off" && commits.load(Relaxed) => {
+            Err(error) if error.code == "cut_off" && cancellation.is_committing() => {
                 let advice = "this may have taken effect, so look before you run it on another";
                 Err(Error::transient("outcome_unknown", coordinator.cut_off(advice).message))
             }
@@ -59,12 +61,12 @@ impl Run {
         }
     }
 
-    /// Unless `commits` is set, dropping this changes nothing.
+    /// Until its commit has begun, dropping this changes nothing.
     async fn change(
         &mut self,
         write: &Write,
         timeout: Option<Duration>,
-        commits: &Arc<AtomicBool>,
+        cancellation: &Cancellation,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
@@ -79,11 +81,12 @@ impl Run {
             Write::Correct(plan) => {
                 let besides = Besides {
                     has_client: Some(Arc::new(has_client)),
-                    commits: commits.clone(),
+                    cancellation: cancellation.clone(),
                     ..Besides::default()
                 };
                 let correcting = coordinator.correct(plan, besides);
-                let rows = self.unless_overdue(timeout, commits, correcting).await.map_err(with_advice)?;
+                let rows =
+                    self.unless_overdue(timeout, cancellation, correcting).await.map_err(with_advice)?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {
@@ -98,8 +101,9 @@ impl Run {
                     rows = self.select(rows, &has_client) => rows?,
                     error = overdue => return Err(error),
                 };
-                let storing = self.store(table, rows, *creates, commits, has_client);
-                let loaded = self.unless_overdue(timeout, commits, storing).await.map_err(with_advice)?;
+                let storing = self.store(table, rows, *creates, cancellation, has_client);
+                let loaded =
+                    self.unless_overdue(timeout, cancellation, storing).await.map_err(with_advice)?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
@@ -125,13 +129,13 @@ impl Run {
         table: &Definition,
         rows: RecordBatch,
         creates: bool,
-        commits: &AtomicBool,
+        cancellation: &Cancellation,
         has_client: impl Fn() -> bool,
     ) -> Result<u64> {
         loop {
             tokio::select! {
-                loaded = self.append(table, rows.clone(), creates, || commits.store(true, Relaxed)) => return loaded,
-                () = until(|| !has_client() && !commits.load(Relaxed)) => tracing::info!("its client is out of reach"),
+                loaded = self.append(table, rows.clone(), creates, || cancellation.begin_commit()) => return loaded,
+                () = until(|| !has_client() && !cancellation.is_committing()) => tracing::info!("its client is out of reach"),
             }
             until(&has_client).await;
         }
@@ -141,12 +145,12 @@ impl Run {
     async fn unless_overdue(
         &self,
         timeout: Option<Duration>,
-        commits: &AtomicBool,
+        cancellation: &Cancellation,
         change: impl Future<Output = Result<u64>>,
     ) -> Result<u64> {
         let overdue = async {
             let error = overdue(timeout, self.urgent.age()).await;
-            until(|| !commits.load(Relaxed)).await;
+            until(|| !cancellation.is_committing()).await;
             error
         };
         tokio::select! {
@@ -160,7 +164,7 @@ impl Run {
         table: &Definition,
         rows: RecordBatch,
         creates: bool,
-        before_commit: impl FnOnce(),
+        before_commit: impl FnOnce() -> Result<()>,
     ) -> Result<u64> {
         let name_of = |column: Option<usize>| column.map(|column| table.schema.field(column).name().clone());
         let request = LoadRequest {

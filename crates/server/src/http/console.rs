@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = &files![
     "editor.js",
     "export.js",
     "grid.js",
+    "history.js",
     "main.js",
     "pace.js",
     "plot.js",

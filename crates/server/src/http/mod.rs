@@ -382,6 +382,7 @@ impl IntoResponse for Refusal {
             (_, "forbidden") => StatusCode::FORBIDDEN,
             (_, "not_found" | "unknown_query") => StatusCode::NOT_FOUND,
             (_, "bad_method") => StatusCode::METHOD_NOT_ALLOWED,
+            (_, "committing" | "committed") => StatusCode::CONFLICT,
             (_, "too_large") => StatusCode::PAYLOAD_TOO_LARGE,
             (_, "overloaded" | "too_many_queries") => StatusCode::TOO_MANY_REQUESTS,
             (Kind::User, _) => StatusCode::BAD_REQUEST,

@@ -1,7 +1,8 @@
 //! A client sends one cancel, at any moment of an exchange: from its first message until the server is ready again.
 
-use ballpark_cluster::Interruptible;
+use ballpark_cluster::{Cancellation, Interruptible};
 use ballpark_error::{Error, Result};
+use futures::FutureExt;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone)]
@@ -23,11 +24,20 @@ impl Cancel {
 
     /// The work does not begin if the cancel has come already.
     pub async fn or<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.until_commit(&Cancellation::default(), work).await
+    }
+
+    /// As [`Self::or`], but a statement whose commit has begun runs to its end.
+    pub async fn until_commit<T>(
+        &self,
+        statement: &Cancellation,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         self.check()?;
         tokio::select! {
             biased;
             done = work => done,
-            () = self.0.cancelled() => Err(cancelled()),
+            true = self.0.cancelled().map(|()| statement.cancel()) => Err(cancelled()),
         }
     }
 }

@@ -496,8 +496,9 @@ impl Conversation {
     async fn run_in_session(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         // The change before a COMMIT has taken effect, so it is too late to cancel.
         let cancel = if command::commits(sql) { Cancel::never() } else { self.cancel.clone() };
+        let statement = ballpark_cluster::Cancellation::default();
         let mut reply = tokio::select! {
-            reply = cancel.or(self.session.run(sql, ends_batch)) => reply?,
+            reply = cancel.until_commit(&statement, self.session.run(sql, ends_batch, &statement)) => reply?,
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
         match reply.forgets.take() {

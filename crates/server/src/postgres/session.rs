@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_cluster::{Caller, Unread};
+use ballpark_cluster::{Caller, Cancellation, Unread};
 use ballpark_error::{Error, Result};
 use pgwire::messages::response::TransactionStatus;
 
@@ -148,7 +148,7 @@ impl Session {
     }
 
     /// `ends_batch` says that no statement comes between it and the end of its batch.
-    pub async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
+    pub async fn run(&mut self, sql: &str, ends_batch: bool, cancellation: &Cancellation) -> Result<Reply> {
         let caller = self.caller()?;
         Ok(match Command::of(sql)? {
             // If a mode is refused, the transaction has begun and failed. A script's next statements must not run outside one.
@@ -209,7 +209,7 @@ impl Session {
                 if !text::only_reads(query) {
                     return Err(Error::user("unsupported", "COPY takes a query")).inspect_err(refused);
                 }
-                let reply = Box::pin(self.run(query, ends_batch)).await?;
+                let reply = Box::pin(self.run(query, ends_batch, cancellation)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => {
@@ -225,7 +225,7 @@ impl Session {
             }
             Command::Planned => {
                 let whole = match text::changes_tables(sql) {
-                    true => self.change(sql, ends_batch, caller).await?,
+                    true => self.change(sql, ends_batch, cancellation, caller).await?,
                     false => {
                         self.gateway
                             .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
@@ -247,10 +247,16 @@ impl Session {
         })
     }
 
-    async fn change(&mut self, sql: &str, ends_batch: bool, caller: Caller) -> Result<Whole> {
+    async fn change(
+        &mut self,
+        sql: &str,
+        ends_batch: bool,
+        cancellation: &Cancellation,
+        caller: Caller,
+    ) -> Result<Whole> {
         let Self { gateway, settings, transaction, earshot, changer, .. } = self;
         let load_id = format!("{:032x}", rand::random::<u128>());
-        let running = gateway.change(sql, &load_id, &caller, earshot.clone());
+        let running = gateway.change(sql, &load_id, cancellation, &caller, earshot.clone());
         let judging = async {
             check_length(sql)?;
             if settings.is_read_only() {
