@@ -1,4 +1,4 @@
-"""In small steps, the owners of a shuffled join keep the rows of earlier rounds indexed."""
+"""In small steps, the owners of a shuffled join leave out the old rows that have no new partner."""
 
 import pytest
 from harness import assert_same
@@ -43,3 +43,8 @@ def test_another_owner_takes_over_half_way(up):
             is_killed = True
     assert is_killed and update["state"] == "exact"
     assert_same(update["rows"], cluster.duckdb.execute(sql).fetchall(), False)
+
+
+def test_the_rows_of_earlier_rounds_can_spill(up):
+    cluster = loaded(lambda flags: up(flags, BALLPARK_SHUFFLE_MEMORY="1"))
+    cluster.check(QUERIES["unfolded"], max_step=0.04, **SHUFFLED)

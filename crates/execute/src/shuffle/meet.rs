@@ -40,8 +40,6 @@ pub struct Border {
     pub right: Arrivals,
     /// For each side whose rows are deferred, all its keys. They tell how much a key can weigh.
     pub keys: [Vec<Parcel>; 2],
-    /// If old rows with no new partner have been left out, the most that a key of each side weighs.
-    pub heaviest_keys: Option<[f32; 2]>,
     /// For each side, whether some of it is still unread. Only then does it have margins.
     pub sampled: [bool; 2],
     /// The least chance that an ordinary left unit has had of being read.
@@ -85,9 +83,7 @@ impl<'a> Encounter<'a> {
         }
         let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
         let mut encounter = Self { shuffle, border, portion, totals, matched, key_rows: 0.0 };
-        if let Some(heaviest) = border.heaviest_keys {
-            [Left, Right].into_iter().for_each(|side| encounter.note(side, heaviest[side]));
-        } else if border.sampled[Right] {
+        if border.sampled[Right] {
             encounter.weigh_left_keys()?;
         }
         for side in [Left, Right] {
@@ -290,12 +286,6 @@ impl Border {
             .sum();
         let left: usize = self.old_left().chain(self.new_left()).map(Parcel::working_bytes).sum();
         if self.sampled[Right] { left.max(2 * right) } else { right }
-    }
-
-    /// The memory that it takes to add all its rows to an [`Accumulated`](super::Accumulated).
-    pub fn indexed_bytes(&self) -> usize {
-        let right = self.right.old.iter().chain(&self.right.new);
-        self.old_left().chain(self.new_left()).chain(right).map(Parcel::indexed_bytes).sum()
     }
 
     fn old_left(&self) -> impl Iterator<Item = &Parcel> {

@@ -12,7 +12,7 @@
 //! key_filter the keys that an owner has
 //! sift       the rows of some parcels that pass a filter
 //! marking    what rows remember of their slices, once they are opened
-//! accumulated the rows of earlier rounds, by key
+//! accumulated the rows of earlier rounds that a small round needs
 //! meet       parcels to totals
 //! ```
 //!

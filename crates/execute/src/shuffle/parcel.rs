@@ -82,12 +82,7 @@ impl Parcel {
 
     /// About the most memory that it takes to index its rows, which are copied on the way.
     pub fn working_bytes(&self) -> usize {
-        2 * self.opened_bytes + self.indexed_bytes()
-    }
-
-    /// About what its rows take once they are indexed.
-    pub(super) fn indexed_bytes(&self) -> usize {
-        self.opened_bytes + INDEX_BYTES_PER_ROW * self.rows
+        3 * self.opened_bytes + INDEX_BYTES_PER_ROW * self.rows
     }
 }
 

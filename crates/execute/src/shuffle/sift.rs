@@ -46,11 +46,15 @@ impl Shuffle<'_> {
 
     /// Most keys weigh 1, and have a parcel to themselves in which that takes no bits.
     pub fn keys_alone(self, side: Side, parcels: &[Parcel], left_fraction: f64) -> Result<Vec<Parcel>> {
-        let mut keys = Vec::new();
+        let (counts, mut keys) = (count_columns(self.program.recipe(), self.rows(side)), Vec::new());
         for parcel in parcels {
             let frame = self.open(parcel)?;
-            let rows = frame.draws.iter().zip(self.folded_rows(side, &frame)?);
-            let weights = rows.map(|(&mark, count)| count * weight_of_row(side, mark, left_fraction));
+            let mut weights =
+                frame.draws.iter().map(|&mark| weight_of_row(side, mark, left_fraction)).collect_vec();
+            for &at in &counts {
+                let counts = Numbers::of(&frame.columns[at])?;
+                weights.iter_mut().zip(&*counts.floats()).for_each(|(weight, count)| *weight *= count);
+            }
             keys.extend(self.fingerprints(side, &frame)?.zip(weights));
         }
         let (light, heavy): (Vec<_>, _) = summed(keys).partition(|&(_, weight)| weight == 1.0);
@@ -61,16 +65,6 @@ impl Shuffle<'_> {
             Parcel::of(&Frame::new(vec![Arc::new(weights)], gaps), true)
         };
         [light, heavy].into_iter().filter(|keys| !keys.is_empty()).map(parcel).collect()
-    }
-
-    /// For each row, how many rows have been folded into it.
-    pub(super) fn folded_rows(self, side: Side, frame: &Frame) -> Result<Vec<f64>> {
-        let mut rows = vec![1.0; frame.rows()];
-        for at in count_columns(self.program.recipe(), self.rows(side)) {
-            let counts = Numbers::of(&frame.columns[at])?;
-            rows.iter_mut().zip(&*counts.floats()).for_each(|(rows, count)| *rows *= count);
-        }
-        Ok(rows)
     }
 
     pub(super) fn heaviest_of(self, keys_alone: &[Parcel]) -> Result<f32> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_execute::Partial;
-use ballpark_execute::shuffle::{Accumulated, Arrivals, Border, Encounter, KeyFilter, Parcel, Shuffle};
+use ballpark_execute::shuffle::{Arrivals, Border, Encounter, KeyFilter, Parcel, Shuffle};
 use ballpark_plan::Side;
 use ballpark_plan::Side::{Left, Right};
 
@@ -28,8 +28,8 @@ use crate::task::worker::thread_time;
 const JOINING_BYTES: usize = 16 << 20;
 /// What making a filter takes for each row.
 const FILTER_BYTES_PER_ROW: usize = 32;
-/// Indexing the old rows pays once they are this many times the new ones.
-const OLD_ROWS_TO_INDEX: u64 = 3;
+/// Leaving out old rows pays once they are this many times the new ones.
+const OLD_ROWS_TO_REDUCE: u64 = 3;
 
 type Parcels = Vec<(usize, Parcel)>;
 
@@ -92,8 +92,7 @@ impl Workplace {
         Ok(())
     }
 
-    /// In small rounds of two samples, it leaves out the old rows that have no new partner, if there is room to index
-    /// them all.
+    /// In small rounds of two samples, it leaves out the old rows that have no new partner.
     async fn border(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
         let &Meeting { range, first_new, ref receipts, .. } = meeting;
         // Rows that reach further are from an earlier attempt at this round.
@@ -105,25 +104,25 @@ impl Workplace {
                 .map(|it| it.rows)
                 .sum::<u64>()
         });
-        let pays = kept.is_some() || old > OLD_ROWS_TO_INDEX * new;
+        let is_small = self.can_filter(new as usize / meeting.routing.ranges() as usize);
+        let pays = kept.is_some() || (is_small && old > OLD_ROWS_TO_REDUCE * new);
         if !(pays && meeting.sampled[Right]) || meeting.sift[Left] {
             return self.collect(meeting, 0, is_indexed).await;
         }
 
-        let from = kept.as_ref().map_or(0, |kept| kept.end);
+        let KeptRows { mut rows, end: from } = kept.unwrap_or_default();
         let end = receipts.iter().map(|it| it.consignment + 1).fold(from, u32::max);
         let border = self.collect(meeting, from, is_indexed).await?;
-        let Some(claim) = self.room().claim(border.indexed_bytes()) else {
-            drop(kept);
-            return if from == 0 { Ok(border) } else { self.collect(meeting, 0, is_indexed).await };
-        };
         let desk = JOINING_BYTES + border.working_bytes().min(self.room().portion());
         let advance = move |place: &Self, shuffle: Shuffle| {
-            let (mut rows, mut claims) =
-                kept.map_or_else(|| (Accumulated::new(shuffle), Vec::new()), |it| (it.rows, it.claims));
-            claims.push(claim);
-            let border = rows.advance(shuffle, &border)?;
-            place.shelf.keep_rows(range, KeptRows { rows, end, claims });
+            let keep = |parcel: Parcel| {
+                let mut parcels = [((), parcel)];
+                place.note(Traffic { spilled_bytes: place.room().keep(&mut parcels)?, ..Traffic::default() });
+                let [((), parcel)] = parcels;
+                Ok(parcel)
+            };
+            let border = rows.advance(shuffle, &border, desk / 2, &keep)?;
+            place.shelf.keep_rows(range, KeptRows { rows, end });
             Ok(border)
         };
         Ok(self.compute(desk, advance).await?)

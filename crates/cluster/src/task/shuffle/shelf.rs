@@ -56,10 +56,10 @@ struct Contents {
 }
 
 /// The rows of every consignment before `end`.
+#[derive(Default)]
 pub struct KeptRows {
     pub rows: Accumulated,
     pub end: u32,
-    pub claims: Vec<Arc<Claim>>,
 }
 
 pub type KeptPartners = Arc<Vec<(Partners, Arc<Claim>)>>;
