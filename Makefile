@@ -12,7 +12,7 @@ GIBIBYTES = $(shell awk '/^MemTotal/ { print int($$2 / 1048576) }' /proc/meminfo
 # $(call runners,CORES_ALLOW,GIB_EACH): as many runners as both the cores and the memory allow, and at least one.
 runners = $(shell n=$$(($(1))) m=$$(($(GIBIBYTES) / $(2))); n=$$((n < m ? n : m)); echo $$((n > 1 ? n : 1)))
 # Most tests start a whole cluster.
-TEST_THREADS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) / 3)))
+TEST_THREADS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) * 2 / 5)))
 # Without a folder of its own, a run of pytest that ends deletes the files of any that runs beside it.
 PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m pytest --quiet --durations 5 --basetemp "$$scratch"
 # A large machine runs independent steps side by side, and gives a third of its cores to `test-defects` meanwhile.
@@ -102,7 +102,7 @@ test-faults:
 
 # It plants lies in the records that `test-faults` leaves.
 test-judge:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 7,4) tests/faults
+	$(PYTEST) --numprocesses $(call runners,2 + $(CORES) / 10,2) tests/faults
 
 # Clients that are too large or slow for `make test`.
 test-superset test-monitoring: test-%: build tools
