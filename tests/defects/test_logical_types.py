@@ -80,6 +80,12 @@ def test_N11_a_list_is_not_taken_for_its_text(cluster, rest):
     cluster.sql(f"SELECT {rest.replace('tags', 'tags::VARCHAR')}")
 
 
+def test_a_json_files_lists_are_no_texts_either(cluster, tmp_path):
+    (file := tmp_path / "a.jsonl").write_text('{"tags": ["a"], "note": "[b]"}\n{"tags": null, "note": "[c]"}\n')
+    cluster.run("load", "lines", file)
+    assert types(cluster, "lines") == ["JSON", "VARCHAR"]
+
+
 def test_a_time_in_a_tuple_compares_by_value(cluster):
     """DuckDB compares these as texts, so it cannot be asked."""
     assert cluster.sql("SELECT n FROM docks WHERE (opens, n) IN (('9:00', 18), ('9:30', 0))") == [[18]]

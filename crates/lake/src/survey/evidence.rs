@@ -40,6 +40,8 @@ pub struct Evidence {
     nulls: BTreeMap<&'static str, Sighting>,
     /// Strings of JSON with nothing in them.
     blank: Sighting,
+    has_lists: bool,
+    has_other_values: bool,
 }
 
 #[derive(Default)]
@@ -122,6 +124,10 @@ impl Spaces {
 }
 
 impl Evidence {
+    pub fn has_only_lists(&self) -> bool {
+        self.has_lists && !self.has_other_values
+    }
+
     pub fn add(&mut self, written: Value, syntax: Syntax, options: &Options) {
         let text = written.text.trim_ascii();
         let value = Value { text, ..written };
@@ -133,6 +139,9 @@ impl Evidence {
         if text.is_empty() || options.nulls.iter().any(|null| null == text) {
             return;
         }
+        let is_list = syntax == Syntax::JsonLiteral && text.starts_with('[');
+        self.has_lists |= is_list;
+        self.has_other_values |= !is_list;
         let kind = Kind::of(text);
         if kind.is_number() {
             return self.add_plain_number(kind, value, syntax);
@@ -230,7 +239,9 @@ impl Evidence {
 
     /// Adds what was seen in later rows.
     pub fn merge(&mut self, later: Self) {
-        let Self { common, numbers, dates, spaces, nulls, blank } = self;
+        let Self { common, numbers, dates, spaces, nulls, blank, has_lists, has_other_values } = self;
+        *has_lists |= later.has_lists;
+        *has_other_values |= later.has_other_values;
         common.merge(&later.common);
         numbers.with_point.merge(&later.numbers.with_point);
         numbers.with_comma.merge(&later.numbers.with_comma);

@@ -356,13 +356,14 @@ impl Seen {
         Ok((Column { name, data_type, logical_type, origin, nulls, notation }, remark))
     }
 
-    /// Of a new column: the one that the user names, or else the one that all the files declare.
+    /// Of a new column: the one that the user names, or else the one that all the files have.
     fn logical_type(&self, name: &str, options: &Options) -> Option<LogicalType> {
         if options.type_of(name).is_some() {
             return options.logical_type_of(name);
         }
         let typed = self.leaves.iter().filter(|leaf| !leaf.data_type.is_null());
-        typed.map(|leaf| leaf.logical_type).all_equal_value().ok().flatten()
+        let in_json = self.evidence.has_only_lists().then_some(Some(LogicalType::Json));
+        typed.map(|leaf| leaf.logical_type).chain(in_json).all_equal_value().ok().flatten()
     }
 
     /// The type that holds whatever the files declare, if any does declare one.
