@@ -285,13 +285,16 @@ def test_no_change_of_columns_makes_a_view_mean_others(up):
     for select, change in [
         ("* FROM payroll WHERE dept IN (SELECT dept FROM everything)", "DROP COLUMN dept"),
         ("pay FROM payroll NATURAL JOIN shared", "RENAME COLUMN dept TO team"),
-        ("* FROM payroll WHERE EXISTS (SELECT 1 FROM shared WHERE spare = pay)", "ADD COLUMN pay BIGINT"),
     ]:
         cluster.sql(f"CREATE OR REPLACE VIEW v AS SELECT {select}")
         with pytest.raises(Refused, match="view v would come to mean other columns"):
             cluster.sql(f"ALTER TABLE shared {change}")
         for harmless in ["RENAME COLUMN other TO extra", "DROP COLUMN extra", "ADD COLUMN other BIGINT"]:
             cluster.sql(f"ALTER TABLE shared {harmless}")
+    # A column that is added later takes no name over.
+    cluster.sql("CREATE OR REPLACE VIEW v AS SELECT * FROM payroll WHERE EXISTS (SELECT 1 FROM shared WHERE spare = pay)")
+    cluster.sql("ALTER TABLE shared ADD COLUMN pay BIGINT"), cluster.sql("UPDATE shared SET pay = spare")
+    assert cluster.sql("SELECT COUNT(*) FROM v", token=cluster.tokens["reader"]) == [[0]]
 
 
 def test_a_load_that_began_before_a_view_was_made_does_not_widen_it(up):
@@ -377,7 +380,6 @@ def test_a_view_tells_columns_that_have_changed_places_on_one_side_of_a_differen
     assert "until an admin replaces it" in str(ask(cluster, "SELECT MAX(pay) FROM v", cluster.tokens["reader"]))
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_column_that_a_view_excludes_is_not_shown_under_another_name(up):
     cluster = with_payroll(up)
     cluster.sql("CREATE VIEW v AS SELECT * EXCLUDE (pay) FROM payroll")

@@ -168,8 +168,8 @@ def test_S07_a_loaders_view_lends_only_what_it_was_made_of_even_after_a_restore(
     cluster.sql("REVOKE SELECT ON older FROM PUBLIC")
     for statement in ["TABLE pay AS SELECT 1 AS x", "VIEW spy AS SELECT x FROM pay", "VIEW far AS SELECT x FROM spy"]:
         cluster.sql(f"CREATE {statement}", token=loader)
-    cluster.sql("REVOKE SELECT ON pay FROM PUBLIC")
-    assert ask(cluster, "SELECT * FROM far", loader) == [[1]]
+    cluster.sql("REVOKE SELECT ON pay FROM PUBLIC"), cluster.sql("GRANT SELECT ON pay, older TO loader")
+    assert ask(cluster, "SELECT * FROM far", cluster.tokens["reader"]) == [[1]]
     for statement in ["DROP TABLE pay", *successor]:
         cluster.sql(statement)
     cluster.run("backup", cluster.folder / "backup")
@@ -177,7 +177,7 @@ def test_S07_a_loaders_view_lends_only_what_it_was_made_of_even_after_a_restore(
     restored.run("restore", cluster.folder / "backup")
     for it in [cluster, restored]:
         for view in ["spy", "far"]:
-            assert "forbidden" in ask(it, f"SELECT * FROM {view}", it.tokens["loader"])
+            assert "forbidden" in ask(it, f"SELECT * FROM {view}", it.tokens["reader"])
         assert it.sql("SELECT * FROM far") == [[7654321]]
 
 
@@ -548,12 +548,14 @@ def test_S07_a_restored_view_does_not_come_to_lend_more_unless_it_was_an_admins(
         file.write_text(json.dumps({name: value for name, value in listed.items() if name not in ("admins_views", "checksum")}))
     restored = up(ONE)
     restored.run("restore", cluster.folder / "backup")
-    restored.sql("REVOKE SELECT ON pay FROM PUBLIC")
-    assert ask(restored, "SELECT * FROM spy, admins", restored.tokens["loader"]) == [[1, 1]]
+    restored.sql("REVOKE SELECT ON pay FROM PUBLIC"), restored.sql("GRANT SELECT ON pay TO loader")
+    reader = restored.tokens["reader"]
+    assert ask(restored, "SELECT * FROM spy", reader) == [[1]]
+    assert (ask(restored, "SELECT * FROM admins", reader) == [[1]]) == (backup != "older")
     for statement in ["DROP TABLE pay", "CREATE TABLE pay AS SELECT 7654321 AS x"]:
         restored.sql(statement)
-    assert "forbidden" in ask(restored, "SELECT * FROM spy", restored.tokens["loader"])
-    assert (ask(restored, "SELECT * FROM admins", restored.tokens["loader"]) == [[7654321]]) == (backup != "older")
+    assert "forbidden" in ask(restored, "SELECT * FROM spy", reader)
+    assert (ask(restored, "SELECT * FROM admins", reader) == [[7654321]]) == (backup != "older")
 
 
 def test_a_view_that_a_loader_had_planted_in_an_earlier_release_stops_lending(up):

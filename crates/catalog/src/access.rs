@@ -12,6 +12,9 @@ use crate::revision::{is_staged_by_a_load, staged_for};
 
 /// The group that everybody is in.
 pub const PUBLIC: &str = "public";
+/// A grantee that begins with one of these is only a user, or only a group.
+pub const USER: &str = "user:";
+pub const GROUP: &str = "group:";
 /// The table in which the coordinators record what was asked of them. Only a grant that names it opens it.
 pub const QUERY_HISTORY: &str = "query_history";
 
@@ -160,6 +163,25 @@ impl Access {
             "bad_request",
             format!("{what}; revoke those, or grant them {old} first, as SHOW GRANTS has them"),
         ))
+    }
+
+    /// The changes that leave a new table only those of its name's readers who may read all its `sources`.
+    pub fn closing_copy<'a>(
+        &self,
+        copy: &str,
+        sources: impl IntoIterator<Item = &'a String>,
+    ) -> Vec<AccessChange> {
+        let before = self.readers_of(copy);
+        let all = sources.into_iter().map(|source| self.readers_of(source)).chain([before]);
+        let closed = all.filter(|readers| !readers.contains(PUBLIC)).cloned();
+        let Some(after) = closed.reduce(|a, b| &a & &b) else { return Vec::new() };
+        let changes = [(before - &after, false), (&after - before, true)].into_iter();
+        let grant = |(grantees, may_read)| AccessChange::Grant {
+            relations: vec![copy.into()],
+            grantees: Vec::from_iter(grantees),
+            may_read,
+        };
+        changes.filter(|(grantees, _)| !grantees.is_empty()).map(grant).collect()
     }
 
     pub fn check(&self, change: &AccessChange) -> Result<()> {

@@ -38,7 +38,9 @@ mod tests;
 mod view;
 mod viewer;
 
-pub use access::{Access, AccessChange, BackedUpAccess, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
+pub use access::{
+    Access, AccessChange, BackedUpAccess, GROUP, PUBLIC, QUERY_HISTORY, SavedQuery, Setting, USER,
+};
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
 pub use history::{Fingerprint, History, OwnTable, Receipt, RestoredReceipt};
@@ -59,5 +61,5 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary};
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
-pub use view::View;
+pub use view::{Origin, View};
 pub use viewer::{Viewer, Viewpoint};

@@ -1,11 +1,12 @@
 //! A view, and what it lends its readers.
 //!
 //! Its readers need no grant on what it names, but names can come to mean other things. An admin's view lends whatever
-//! bears them. Anybody else's lends only the very tables and views that its author could read when it was made.
+//! bears them. Anybody else's lends only the very tables and views that its author could read when it was made, and
+//! only for as long as a grant lets the author read them.
 //!
 //! Earlier releases did not store who made a view. A loader may have planted such a one, and nothing tells it from an admin's. So it
 //! lends only what anybody could have put in a view: before a grant changes or a name gets a new meaning, it is *pinned* to those
-//! of its tables and views that are open to everybody.
+//! of its tables and views that are open to everybody. A view that was stored without its [`Origin`] is given one at the same time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -14,20 +15,34 @@ use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Change, PUBLIC, Snapshot};
+use crate::{Change, PUBLIC, Snapshot, USER};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
 const MEANING: &str = "-- meaning ";
+const ORIGIN: &str = "\n-- origin ";
 
-/// It is stored as one text, in which comments before the SELECT have the author and the meaning.
+/// It is stored as one text, in which comments before the SELECT have the author and the meaning, and one after it the origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub struct View {
     pub sql: String,
     /// The planner's digest of which columns its names stood for when it was made. Earlier releases stored none.
     pub meaning: Option<u64>,
+    /// `None` if an earlier release stored it, and no table or view has changed since.
+    pub origin: Option<Origin>,
     author: Author,
     names: OnceLock<BTreeSet<String>>,
+}
+
+/// How things stood when a view was made. A backup keeps this with the view's SQL.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The columns of each table and view that it names. It never sees any other, so its `*` does not grow.
+    pub columns: BTreeMap<String, Vec<String>>,
+    /// Whether this was worked out later, without planning the view. It then has no columns of views.
+    pub is_inferred: bool,
+    /// The names by which a grant reaches its author, besides PUBLIC: their own, and those of their groups.
+    grantees: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -58,7 +73,38 @@ impl View {
             Some(name) => Author::pinned(name, names, snapshot),
             None => Author::Admin,
         };
-        Self { sql, meaning: None, author, names: OnceLock::new() }
+        let origin = Some(Origin { grantees: snapshot.viewers_grantees(), ..Origin::default() });
+        Self { sql, meaning: None, origin, author, names: OnceLock::new() }
+    }
+
+    /// Its SQL and its origin, as a backup has them.
+    pub fn backed_up(&self, snapshot: &Snapshot) -> String {
+        self.origin_in(snapshot).after(&self.sql)
+    }
+
+    fn origin_in(&self, snapshot: &Snapshot) -> Origin {
+        self.origin.clone().unwrap_or_else(|| {
+            let tables = self.mentioned(snapshot).filter_map(|name| snapshot.tables.get(name));
+            let columns = tables
+                .map(|it| (it.name.clone(), it.schema.fields().iter().map(|it| it.name().clone()).collect()));
+            Origin { columns: columns.collect(), is_inferred: true, grantees: self.grantees() }
+        })
+    }
+
+    fn grantees(&self) -> BTreeSet<String> {
+        match &self.origin {
+            Some(origin) => origin.grantees.clone(),
+            None => {
+                self.author().into_iter().flat_map(|name| [name.into(), format!("{USER}{name}")]).collect()
+            }
+        }
+    }
+
+    /// The tables and views that it may name. No SQL is parsed here. A name too many does no harm, since it is never asked about.
+    fn mentioned<'a>(&self, snapshot: &'a Snapshot) -> impl Iterator<Item = &'a String> + use<'a> {
+        let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
+        let sql = plain(&self.sql);
+        snapshot.tables.keys().chain(snapshot.views.keys()).filter(move |name| sql.contains(&plain(name)))
     }
 
     /// Unless it is a loader's, it becomes nobody's, and lends only what its names now stand for.
@@ -75,10 +121,7 @@ impl View {
         if self.author().is_some() {
             return self;
         }
-        // No SQL is parsed here. A name too many does no harm, since it is never asked about.
-        let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
-        let (sql, names) = (plain(&self.sql), snapshot.tables.keys().chain(snapshot.views.keys()));
-        let names = names.filter(|name| sql.contains(&plain(name)) && may_lend(name)).cloned();
+        let names = self.mentioned(snapshot).filter(|name| may_lend(name)).cloned();
         Self { author: Author::pinned("", names, snapshot), ..self }
     }
 
@@ -102,7 +145,9 @@ impl View {
         let Author::Pinned(Pins { read, .. }) = &self.author else { return self.is_an_admins() };
         let author_of_that = snapshot.views.get(name).and_then(Self::author);
         let is_authors_own = author_of_that.is_some() && author_of_that == self.author();
+        let readers = snapshot.latest_access().readers_of(name);
         read.get(name).is_some_and(|then| is_authors_own || identity(name, snapshot) == Some(*then))
+            && (readers.contains(PUBLIC) || !readers.is_disjoint(&self.grantees()))
     }
 
     /// `who` is `None` for an admin.
@@ -119,7 +164,7 @@ impl View {
     /// Pinning a view does not make it another.
     fn identity(&self) -> u64 {
         match self.author() {
-            Some(_) => xxh3_64(String::from(Self { meaning: None, ..self.clone() }).as_bytes()),
+            Some(_) => xxh3_64(String::from(Self { meaning: None, origin: None, ..self.clone() }).as_bytes()),
             None => xxh3_64(self.sql.as_bytes()),
         }
     }
@@ -128,6 +173,20 @@ impl View {
 impl PartialEq for View {
     fn eq(&self, other: &Self) -> bool {
         self.sql == other.sql && (self.author == other.author || self.author().or(other.author()).is_none())
+    }
+}
+
+impl Origin {
+    /// Parts a text that may end with an origin, as [`View::backed_up`] writes one.
+    pub fn split_from(text: &str) -> (&str, Option<Self>) {
+        let parts = text.rsplit_once(ORIGIN);
+        parts
+            .and_then(|(sql, origin)| Some((sql, serde_json::from_str(origin).ok()?)))
+            .unwrap_or((text, None))
+    }
+
+    fn after(&self, sql: &str) -> String {
+        format!("{sql}{ORIGIN}{}", serde_json::json!(self))
     }
 }
 
@@ -142,16 +201,24 @@ impl Author {
 impl Snapshot {
     /// The next view that must be pinned before this change may land.
     pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
-        let may_matter = match change {
-            Change::CreateTable(_) | Change::CreateView { .. } | Change::Access(_) => true,
-            Change::Load { table, .. } => !self.tables.contains_key(&table.name),
-            Change::Publish(publication) => !self.tables.contains_key(&publication.table.name),
-            Change::Correct { correction, .. } => !self.tables.contains_key(&correction.table.name),
-            _ => false,
-        };
+        use Change::{Access, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
+        let may_matter = matches!(
+            change,
+            Access(_)
+                | Correct { .. }
+                | CreateTable(_)
+                | CreateView { .. }
+                | DropTable { .. }
+                | DropView { .. }
+                | Load { .. }
+                | Publish(_)
+        );
         let mut views = may_matter.then(|| self.views.iter())?;
-        let (name, view) = views.find(|(_, view)| view.author == Author::Unrecorded)?;
-        Some(Change::CreateView { name: name.clone(), view: view.clone().distrusted(self), or_replace: true })
+        let (name, view) =
+            views.find(|(_, view)| view.author == Author::Unrecorded || view.origin.is_none())?;
+        let view = View { origin: Some(view.origin_in(self)), ..view.clone() };
+        let view = if view.author == Author::Unrecorded { view.distrusted(self) } else { view };
+        Some(CreateView { name: name.clone(), view, or_replace: true })
     }
 }
 
@@ -160,7 +227,8 @@ fn identity(name: &str, snapshot: &Snapshot) -> Option<u64> {
 }
 
 impl From<View> for String {
-    fn from(View { sql, meaning, author, .. }: View) -> Self {
+    fn from(View { sql, meaning, origin, author, .. }: View) -> Self {
+        let sql = origin.map(|it| it.after(&sql)).unwrap_or(sql);
         let sql = meaning.map(|it| format!("{MEANING}{it}\n")).unwrap_or_default() + &sql;
         match author {
             Author::Admin => format!("{BY_AN_ADMIN}{sql}"),
@@ -180,7 +248,8 @@ impl From<String> for View {
         let (author, sql) = recorded.unwrap_or((Author::Unrecorded, &text));
         let meaning = sql.strip_prefix(MEANING).and_then(|rest| rest.split_once('\n'));
         let (meaning, sql) = meaning.map_or((None, sql), |(digest, sql)| (digest.parse().ok(), sql));
-        Self { sql: sql.into(), meaning, author, names: OnceLock::new() }
+        let (sql, origin) = Origin::split_from(sql);
+        Self { sql: sql.into(), meaning, origin, author, names: OnceLock::new() }
     }
 }
 
@@ -196,10 +265,13 @@ mod tests {
 
         let pins = Pins { name: "a\nb".into(), read: [("t".into(), u64::MAX)].into() };
         for author in [Author::Admin, Author::Pinned(pins), Author::Unrecorded] {
-            let view =
-                View { sql: "SELECT '\n' FROM t".into(), meaning: Some(7), author, names: OnceLock::new() };
+            let origin =
+                Some(Origin { columns: [("t".into(), vec![ORIGIN.into()])].into(), ..Origin::default() });
+            let sql = format!("SELECT '{ORIGIN}' FROM t");
+            let view = View { sql, meaning: Some(7), origin, author, names: OnceLock::new() };
             let again: View = postcard::from_bytes(&postcard::to_stdvec(&view).unwrap()).unwrap();
             assert_eq!((again.sql, again.meaning, again.author), (view.sql, view.meaning, view.author));
+            assert_eq!(again.origin, view.origin);
         }
     }
 }

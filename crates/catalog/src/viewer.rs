@@ -1,6 +1,7 @@
 //! A snapshot as one user sees it. The planner asks it about each name that it resolves, so what is checked is what is
 //! read, however the name was spelled, and each time that the statement is planned.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -12,6 +13,8 @@ use crate::{Access, PUBLIC, Snapshot};
 pub trait Viewer: Debug + Send + Sync {
     /// `None` for an admin.
     fn limited_name(&self) -> Option<&str>;
+    /// The names by which a grant reaches them, besides PUBLIC.
+    fn grantees(&self) -> BTreeSet<String>;
     fn require_read(&self, access: &Access, relation: &str) -> Result<()>;
     fn require_write(&self, access: &Access, relation: &str) -> Result<()>;
 }
@@ -36,6 +39,12 @@ impl Snapshot {
     /// Its viewer's name, unless that is an admin or the cluster itself.
     pub fn limited_viewer(&self) -> Option<&str> {
         self.viewpoint.as_ref()?.viewer.limited_name()
+    }
+
+    /// None for an admin, who needs no grant.
+    pub(crate) fn viewers_grantees(&self) -> BTreeSet<String> {
+        let limited = self.viewpoint.as_ref().filter(|it| it.viewer.limited_name().is_some());
+        limited.map(|it| it.viewer.grantees()).unwrap_or_default()
     }
 
     pub fn may_read(&self, name: &str) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{filter_record_batch, not};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Change, Definition, Table};
+use ballpark_catalog::{AccessChange, Change, Definition, Table};
 use ballpark_error::Result;
 use ballpark_sql::Scalar;
 use ballpark_storage::{SegmentId, convert};
@@ -19,8 +19,9 @@ use crate::ExactPlan;
 pub enum Write {
     /// DELETE, UPDATE, and most of ALTER TABLE.
     Correct(CorrectionPlan),
-    /// INSERT and CREATE TABLE AS. The query gives every column of the table.
-    Append { table: Definition, rows: ExactPlan, creates: bool },
+    /// INSERT and CREATE TABLE AS. The query gives every column of the table. A copy of something closed is `closing`
+    /// its name first.
+    Append { table: Definition, rows: ExactPlan, creates: bool, closing: Vec<AccessChange> },
     /// What the catalog alone can do, and a few words on what that was.
     Define { change: Change, outcome: String },
     /// IF EXISTS or IF NOT EXISTS has found nothing to do.

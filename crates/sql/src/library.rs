@@ -173,10 +173,11 @@ impl ContextProvider for Names<'_> {
             );
         };
         self.views.require_read(name.table(), snapshot)?;
-        if let Some(view) = snapshot.views.get(name.table()) {
-            return self.views.expand(name.table(), view, snapshot);
-        }
-        Ok(Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }))
+        let source = match snapshot.views.get(name.table()) {
+            Some(view) => self.views.expand(name.table(), view, snapshot)?,
+            None => Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }),
+        };
+        self.views.with_original_columns(name.table(), source, snapshot)
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Planned<Arc<dyn TableSource>> {

@@ -2,8 +2,8 @@
 //! just like the SQL that it stands for, unless its reader must be kept from the rest of its tables by a [`barrier`].
 
 use std::any::Any;
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,9 +11,10 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{PUBLIC, Snapshot, Table, View, staged_for};
 use ballpark_error::{Error, Result};
+use datafusion::common::TableReference;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion::sql::sqlparser::ast::{self, Visit as _};
 use itertools::Itertools;
 
@@ -33,10 +34,25 @@ pub struct Expansions {
     innermost: Option<View>,
     /// Whether that one has named something that its reader may not read.
     has_lent: Rc<Cell<bool>>,
-    /// What that one means now, once it has been planned.
-    meaning: Rc<Cell<Option<u64>>>,
-    /// Whether it names a view, however indirectly, that has come to mean other columns.
-    names_a_changed_one: Rc<Cell<bool>>,
+    /// What the names in that one stand for now. It is filled in as the view is planned.
+    binding: Rc<RefCell<Binding>>,
+}
+
+#[derive(Default)]
+pub struct Binding {
+    /// See [`meaning`].
+    pub meaning: Option<u64>,
+    /// Those of each table and view that it names.
+    pub columns: BTreeMap<String, Vec<String>>,
+    /// Whether it names something, however indirectly, that has changed in a way that its own digest does not show.
+    names_a_changed_one: bool,
+}
+
+impl Binding {
+    /// Whether the view has come to mean other columns than it was made with.
+    fn has_changed(&self, view: &View) -> bool {
+        self.names_a_changed_one || view.meaning.zip(self.meaning).is_some_and(|(then, now)| then != now)
+    }
 }
 
 impl Expansions {
@@ -44,6 +60,10 @@ impl Expansions {
     pub fn require_read(&self, name: &str, snapshot: &Snapshot) -> Result<()> {
         let Err(refusal) = snapshot.require_read(name) else { return Ok(()) };
         match &self.innermost {
+            // The view knows only the groups that its author had then.
+            Some(view) if view.author().is_some() && view.author() == snapshot.limited_viewer() => {
+                Err(refusal)
+            }
             Some(view) if view.lends(name, snapshot) => {
                 self.has_lent.set(true);
                 Ok(())
@@ -98,8 +118,8 @@ impl Expansions {
             },
             other => other,
         };
-        let has_changed = within.names_a_changed_one.get() || differs(view, within.meaning.get());
-        self.names_a_changed_one.update(|before| before || has_changed);
+        let has_changed = within.binding.borrow().has_changed(view);
+        self.binding.borrow_mut().names_a_changed_one |= has_changed;
         if !has_lent.get() {
             return Ok(Arc::new(Expanded(plan)));
         }
@@ -113,6 +133,46 @@ impl Expansions {
         Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
     }
 
+    /// A table or view as the innermost view sees it: without the columns that it has gained since that one was made.
+    pub fn with_original_columns(
+        &self,
+        name: &str,
+        source: Arc<dyn TableSource>,
+        snapshot: &Snapshot,
+    ) -> Planned<Arc<dyn TableSource>> {
+        let Some(view @ View { origin: Some(origin), .. }) = &self.innermost else { return Ok(source) };
+        let mut binding = self.binding.borrow_mut();
+        let now = source.schema().fields().iter().map(|field| field.name().clone()).collect_vec();
+        binding.columns.insert(name.into(), now.clone());
+        let Some(then) = origin.columns.get(name) else {
+            // An inferred origin has no columns of views, so it can vouch only for one that has not been replaced since.
+            let is_as_old = |inner: &View| inner.origin.as_ref().is_none_or(|it| it.is_inferred);
+            binding.names_a_changed_one |= origin.is_inferred
+                && (view.meaning.is_none() || view.sql.contains('*'))
+                && !snapshot.views.get(name).is_some_and(is_as_old);
+            return Ok(source);
+        };
+        let original = BTreeSet::from_iter(then);
+        let kept = now.iter().filter(|name| original.contains(name));
+        // With no digest, nothing tells whether a column that is gone or has moved mattered.
+        binding.names_a_changed_one |= view.meaning.is_none() && kept.clone().ne(then);
+        match kept.count() {
+            all if all == now.len() => return Ok(source),
+            0 if view.sql.contains('*') => {
+                let message =
+                    format!("{name} has none of the columns that the view was made with; replace the view");
+                return Err(Error::user("unknown_column", message).into());
+            }
+            _ => {}
+        }
+        let rows = match (source.as_ref() as &dyn Any).downcast_ref() {
+            Some(Expanded(inner)) => LogicalPlanBuilder::from(inner.clone()),
+            None => LogicalPlanBuilder::scan(TableReference::bare(name), source, None)?,
+        };
+        let columns = rows.schema().columns().into_iter().filter(|column| original.contains(&column.name));
+        Ok(Arc::new(Expanded(rows.project(columns.map(Expr::Column))?.build()?)))
+    }
+
     /// Puts each view's plan in the place of its name, once the query around it is planned. DataFusion would do so at
     /// once, and then reach into it for any column that an ORDER BY names, even one that the view leaves out.
     pub fn write_out(&self, plan: LogicalPlan) -> Planned<LogicalPlan> {
@@ -121,7 +181,7 @@ impl Expansions {
         }
         bulk::check(&plan)?;
         if self.innermost.is_some() {
-            self.meaning.set(Some(meaning::digest(&plan)?));
+            self.binding.borrow_mut().meaning = Some(meaning::digest(&plan)?);
         }
         plan.transform_up_with_subqueries(|node| {
             let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
@@ -138,6 +198,20 @@ impl Expansions {
 /// All the tables and views that a query may name, and its WITH tables too.
 pub fn names_in(sql: &str) -> BTreeSet<String> {
     find_names(sql).unwrap_or_default()
+}
+
+/// The tables and views that somebody must be allowed to read, to run this query.
+pub fn grants_needed(sql: &str, snapshot: &Snapshot) -> BTreeSet<String> {
+    let mut needed = names_in(sql);
+    let (mut rest, mut seen) = (Vec::from_iter(needed.clone()), BTreeSet::new());
+    while let Some(name) = rest.pop() {
+        let Some(view) = snapshot.views.get(&name).filter(|_| seen.insert(name.clone())) else { continue };
+        let (names, has_changed) = (names_in(&view.sql), has_changed(view, snapshot));
+        needed.extend(names.iter().filter(|it| has_changed || !view.lends(it, snapshot)).cloned());
+        rest.extend(names);
+    }
+    needed.retain(|name| snapshot.require_unused(name).is_err());
+    needed
 }
 
 pub fn may_name(view: &View, name: &str) -> bool {
@@ -283,7 +357,8 @@ pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snap
     let (mut names, mut rest) = (vec![&table.name], snapshot.views.iter().collect_vec());
     while let Some(below) = names.pop() {
         for (name, view) in rest.extract_if(.., |(_, view)| may_name(view, below)) {
-            let meanings = meaning_of(view, snapshot).zip(meaning_of(view, &altered));
+            let meaning_in = |snapshot| bind(view, snapshot).ok()?.meaning;
+            let meanings = meaning_in(snapshot).zip(meaning_in(&altered));
             if meanings.is_some_and(|(now, then)| now != then && view.meaning != Some(then)) {
                 let view = if snapshot.may_read(name) { format!("the view {name}") } else { "a view".into() };
                 let advice = "replace or drop that first, and in it write each column with its table";
@@ -298,22 +373,22 @@ pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snap
     Ok(())
 }
 
-/// `None` if it cannot be planned.
-pub fn meaning_of(view: &View, snapshot: &Snapshot) -> Option<u64> {
+/// Plans a view, to learn what its names stand for.
+pub fn bind(view: &View, snapshot: &Snapshot) -> Result<Binding> {
     let within =
         Expansions { innermost: Some(view.clone()), uses: Rc::new(1.into()), ..Expansions::default() };
-    Names::within(Some(snapshot), within.clone()).plan(parse::view(&view.sql).ok()?).ok()?;
-    within.meaning.get()
+    Names::within(Some(snapshot), within.clone()).plan(parse::view(&view.sql)?)?;
+    Ok(within.binding.take())
 }
 
 /// The views that have come to mean other columns than they were made with.
 pub fn changed_views(snapshot: &Snapshot) -> BTreeSet<String> {
-    let changed = snapshot.views.iter().filter(|(_, view)| differs(view, meaning_of(view, snapshot)));
+    let changed = snapshot.views.iter().filter(|(_, view)| has_changed(view, snapshot));
     changed.map(|(name, _)| name.clone()).collect()
 }
 
-fn differs(view: &View, now: Option<u64>) -> bool {
-    view.meaning.zip(now).is_some_and(|(then, now)| then != now)
+fn has_changed(view: &View, snapshot: &Snapshot) -> bool {
+    bind(view, snapshot).is_ok_and(|binding| binding.has_changed(view))
 }
 
 struct Expanded(LogicalPlan);

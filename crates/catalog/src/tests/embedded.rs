@@ -92,6 +92,19 @@ async fn a_view_with_no_author_lends_nothing_that_was_closed_and_never_comes_to(
 }
 
 #[tokio::test]
+async fn a_view_with_no_origin_is_given_its_tables_columns_before_they_can_change() {
+    let dir = of_format_13();
+    let catalog = open(&dir).await.unwrap();
+    let before = catalog.latest().await.unwrap();
+    catalog.commit(Change::DropTable { name: "early".into() }).await.unwrap();
+    let now = open(&dir).await.unwrap().latest().await.unwrap();
+    let origin = now.views["early_view"].origin.as_ref().unwrap();
+    assert!(
+        origin.columns["early"].iter().eq(before.tables["early"].schema.fields().iter().map(|it| it.name()))
+    );
+}
+
+#[tokio::test]
 async fn a_catalog_of_format_13_is_read_and_can_be_added_to() {
     let dir = of_format_13();
     // As it was written, then with an entry of today's format, and then as a checkpoint of that.

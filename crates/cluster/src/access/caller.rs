@@ -1,16 +1,13 @@
 //! Who is asking. The server authenticates; the coordinator decides what that caller may do.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use std::time::Duration;
 
-use ballpark_catalog::{Access, PUBLIC, QUERY_HISTORY, Setting, Snapshot, Viewer};
+use ballpark_catalog::{Access, GROUP, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
-
-/// A grantee that begins with one of these is only a user, or only a group.
-const USER: &str = "user:";
-const GROUP: &str = "group:";
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -160,6 +157,12 @@ pub(super) fn may_be_the_same(one: &str, other: &str) -> bool {
 impl Viewer for Caller {
     fn limited_name(&self) -> Option<&str> {
         (self.role != Role::Admin).then_some(&self.name)
+    }
+
+    fn grantees(&self) -> BTreeSet<String> {
+        let names = self.groups.iter().chain([&self.name]);
+        let spellings = names.flat_map(|name| ["", USER, GROUP].map(|prefix| format!("{prefix}{name}")));
+        spellings.filter(|grantee| self.is(grantee)).collect()
     }
 
     fn require_read(&self, access: &Access, relation: &str) -> Result<()> {

@@ -52,9 +52,10 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
         AccessChange::Grant { relations, grantees, may_read: false }
             if let Some((named, granted)) = misspelt(relations, grantees, access) =>
         {
-            let message =
-                format!("that would take nothing from \"{named}\", and leave the grant to \"{granted}\"");
-            Err(Error::user("bad_request", format!("{message}; name that one, as SHOW GRANTS has it")))
+            let message = format!(
+                "that would take nothing from \"{named}\", who may read on by the grant to \"{granted}\""
+            );
+            Err(Error::user("bad_request", format!("{message}; name that one too, as SHOW GRANTS has it")))
         }
         AccessChange::Set { .. } if caller.require_not_shut_out(&access.after(&change)).is_err() => {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
@@ -67,7 +68,7 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
     }
 }
 
-/// One of those whom a REVOKE names who has no such grant, with another spelling of them that has one.
+/// One of those whom a REVOKE names, with another spelling of them whose grant it would leave.
 fn misspelt<'a>(
     relations: &[String],
     grantees: &'a [String],
@@ -75,7 +76,7 @@ fn misspelt<'a>(
 ) -> Option<(&'a str, &'a str)> {
     let of_all = access.readers.values().chain([&access.default_readers]).filter(|_| relations.is_empty());
     relations.iter().map(|name| access.readers_of(name)).chain(of_all).find_map(|readers| {
-        let pairs = grantees.iter().filter(|it| !readers.contains(*it)).cartesian_product(readers);
+        let pairs = grantees.iter().cartesian_product(readers);
         let mut left = pairs.filter(|(_, granted)| !grantees.contains(granted));
         left.find(|(named, granted)| may_be_the_same(named, granted)).map(|(a, b)| (a.as_str(), b.as_str()))
     })

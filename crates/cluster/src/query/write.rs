@@ -95,12 +95,19 @@ impl Run {
                     _ => format!("altered {}", plan.becomes.name),
                 })
             }
-            Write::Append { table, rows, creates } => {
+            Write::Append { table, rows, creates, closing } => {
                 let overdue = overdue(timeout, self.urgent.age());
                 let rows = tokio::select! {
                     rows = self.select(rows, &has_client) => rows?,
                     error = overdue => return Err(error),
                 };
+                for change in closing {
+                    coordinator.define(ballpark_catalog::Change::Access(change.clone())).await?;
+                    self.publisher.notice(format!(
+                        "{} is closed to those who may not read what it is made of. Use GRANT to share it.",
+                        table.name
+                    ));
+                }
                 let storing = self.store(table, rows, *creates, cancellation, has_client);
                 let loaded =
                     self.unless_overdue(timeout, cancellation, storing).await.map_err(with_advice)?;

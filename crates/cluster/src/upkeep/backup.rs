@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ballpark_catalog::{
-    AccessChange, BackedUpAccess, Change, Definition, History, PUBLIC, QUERY_HISTORY, RestoredReceipt,
-    Snapshot, Table, View, is_staged_by_a_load,
+    AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
+    RestoredReceipt, Snapshot, Table, View, is_staged_by_a_load,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -181,9 +181,9 @@ fn tampered_with(
     history: &History,
 ) -> BTreeSet<String> {
     let is_alike = |name: &String, sql: &String| {
-        now.views
-            .get(name)
-            .is_some_and(|view| restored.contains(name) || view.sql == *sql && view.author().is_none())
+        now.views.get(name).is_some_and(|view| {
+            restored.contains(name) || view.sql == Origin::split_from(sql).0 && view.author().is_none()
+        })
     };
     views.retain(|name, sql| now.require_unused(name).is_ok() || is_alike(name, sql));
     let is_other = |name: &&String| match now.tables.get(*name) {
@@ -264,7 +264,11 @@ impl Coordinator {
             snapshot: snapshot.version,
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
-            views: snapshot.views.iter().map(|(name, view)| (name.clone(), view.sql.clone())).collect(),
+            views: snapshot
+                .views
+                .iter()
+                .map(|(name, view)| (name.clone(), view.backed_up(snapshot)))
+                .collect(),
             access: snapshot.access.backed_up(),
         }
     }

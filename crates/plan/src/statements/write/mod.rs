@@ -8,7 +8,7 @@ mod formulas;
 mod rows;
 
 use arrow::datatypes::{DataType, Schema};
-use ballpark_catalog::{Change, Definition, Snapshot, View};
+use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View};
 use ballpark_error::{Error, Result};
 use ballpark_sql::{Typed, logical_types, parse, views};
 use ballpark_storage::{stored_field, stored_schema};
@@ -86,7 +86,27 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     }
     let schema = stored_schema(&Schema::new(fields))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
-    Ok(Write::Append { table: Definition { name, schema, shard_key, time_column }, rows, creates: true })
+    let closing = closing_copy(&name, query, snapshot)?;
+    Ok(Write::Append {
+        table: Definition { name, schema, shard_key, time_column },
+        rows,
+        creates: true,
+        closing,
+    })
+}
+
+/// What keeps a new table from those who could not run its query. Only an admin changes grants, since they outlive the table.
+fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<Vec<AccessChange>> {
+    let changes =
+        snapshot.latest_access().closing_copy(name, &views::grants_needed(&query.to_string(), snapshot));
+    match snapshot.limited_viewer() {
+        Some(who) if !changes.is_empty() => {
+            let why = "it would have readers who may not read what it is made of";
+            let advice = format!("an admin can make it, or first give the name {name} the grants of that");
+            Err(Error::user("forbidden", format!("{who} may not create {name}: {why}; {advice}")))
+        }
+        _ => Ok(changes),
+    }
 }
 
 fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Result<Write> {
@@ -111,14 +131,21 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
         _ if statement.starts_with(View::OF_AN_UNKNOWN_AUTHOR) => view.distrusted(snapshot),
         view => view,
     };
+    // An origin says whose grants a view goes by, so only an admin's restore may bring one.
+    let restored = Origin::split_from(statement).1.filter(|_| snapshot.limited_viewer().is_none());
+    view.origin = restored.clone().or(view.origin);
     // Tried with the view in place, so that one which names itself is found out now. It is the very text that will be
     // stored, so what it reads is checked against its author's grants.
     let mut with_it = snapshot.clone();
     std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), view.clone());
-    exactly(parse::parse(&sql)?, &with_it)?;
-    view.meaning = views::meaning_of(&view, &with_it);
-    // A statement that was stopped in that planning must not store a view with no meaning.
-    ballpark_memory::carry_on()?;
+    // A restored view may make sense only with the columns that it was made with.
+    let tried = if restored.is_some() { format!("SELECT * FROM {}", ballpark_sql::quoted(&name)) } else { sql };
+    exactly(parse::parse(&tried)?, &with_it)?;
+    let binding = views::bind(&view, &with_it)?;
+    view.meaning = binding.meaning;
+    if let (Some(origin), None) = (&mut view.origin, restored) {
+        origin.columns = binding.columns;
+    }
     let outcome = format!("created {name}");
     Ok(Write::Define { change: Change::CreateView { name, view, or_replace: *or_replace }, outcome })
 }

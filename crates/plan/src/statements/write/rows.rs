@@ -97,7 +97,7 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
             _ => error,
         }
     })?;
-    Ok(Write::Append { table: table.definition(), rows, creates: false })
+    Ok(Write::Append { table: table.definition(), rows, creates: false, closing: Vec::new() })
 }
 
 /// Each value is cast to its column by itself. VALUES would first give it a type that suits the other rows too.
