@@ -1,4 +1,4 @@
-"""Ibis over the PostgreSQL wire, with numbers that keep their places.
+"""Ibis over the PostgreSQL wire, with numbers that keep their places, and NULLs in the order that is asked for.
 
 Ibis's own backend for PostgreSQL casts to a bare NUMERIC before it rounds, or takes a logarithm or a remainder.
 There that keeps every place. Here, as in DuckDB, it keeps three.
@@ -9,9 +9,17 @@ from urllib.parse import urlparse
 
 from ibis.backends import postgres
 from ibis.backends.sql.compilers.postgres import PostgresCompiler
+from ibis.backends.sql.dialects import Postgres
+
+
+class _Ballpark(Postgres):  # type: ignore[misc]
+    # sqlglot leaves out NULLS FIRST wherever it believes that to be the default, as it is under PostgreSQL's DESC.
+    NULL_ORDERING = "nulls_are_last"
 
 
 class _Compiler(PostgresCompiler):  # type: ignore[misc]
+    dialect = _Ballpark
+
     def visit_Round(self, op: Any, *, arg: Any, digits: Any) -> Any:
         # A ROUND that sqlglot knows for one would get the cast from sqlglot.
         return self.cast(self.f.anon.round(arg, digits), op.dtype)

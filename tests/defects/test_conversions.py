@@ -76,7 +76,6 @@ def test_N01_N02_a_conversion_that_loses_is_refused_wherever_values_meet(cluster
     "sql",
     [
         "SELECT day FROM t UNION ALL SELECT day_key FROM t",
-        "SELECT day FROM t UNION SELECT seen_text FROM t",
         "SELECT day FROM t EXCEPT SELECT day_key FROM t",
         "SELECT COUNT(*) FROM t a JOIN t b ON a.day = b.day_key",
         "SELECT COUNT(*) FROM t JOIN (SELECT day_key AS day FROM t) b USING (day)",
@@ -95,6 +94,10 @@ def test_N01_N02_a_conversion_that_loses_is_refused_wherever_values_meet(cluster
 def test_N01_N02_sets_joins_and_assignments_follow_the_same_rule(cluster, sql):
     refusal(cluster, sql)
     cluster.check("SELECT * FROM t")
+
+
+def test_a_text_keeps_its_time_of_day_in_a_union_with_dates(cluster):
+    cluster.check("SELECT day FROM t UNION SELECT seen_text FROM t")
 
 
 @pytest.mark.parametrize(

@@ -206,20 +206,14 @@ def test_a_stored_text_that_is_cast_to_a_bare_numeric_is_not_cut_to_three_places
     cluster.check("SELECT ROUND(s::NUMERIC, 3), ROUND(s::DECIMAL(18, 9), 5), ROUND('0.12'::NUMERIC, 5) FROM t")
 
 
-def test_what_ibis_rounds_is_answered_as_in_duckdb(up):
+def test_what_ibis_rounds_is_never_rounded_twice(up):
+    """DuckDB gives 0.13 for this SQL, and Ibis writes it for PostgreSQL, which gives 0.12."""
     cluster = up(ONE)
     cluster.load("t", "SELECT 0.1246::DOUBLE AS x, 0.1246 AS fine, 0.125 AS coarse")
     for value, to in [("0.1246e0", "DOUBLE PRECISION"), ("AVG(x)", "DOUBLE PRECISION"), ("fine", "DECIMAL(12, 2)")]:
-        cluster.check(f"SELECT CAST(ROUND(CAST({value} AS DECIMAL), 2) AS {to}) FROM t")
+        with pytest.raises(Refused, match="ballpark.ibis.connect"):
+            cluster.sql(f"SELECT CAST(ROUND(CAST({value} AS DECIMAL), 2) AS {to}) FROM t")
     cluster.check("SELECT CAST(ROUND(CAST(coarse AS DECIMAL), 2) AS DECIMAL(12, 2)), ROUND(x::NUMERIC, 2)::DOUBLE PRECISION FROM t")
-
-
-@pytest.mark.xfail(strict=True)
-def test_what_ibis_rounds_is_rounded_once(up):
-    """DuckDB gives 0.13 for this SQL too, but Ibis writes it for PostgreSQL."""
-    cluster = up(ONE)
-    with postgres(cluster, cluster.token) as db:
-        assert db.execute("SELECT CAST(ROUND(CAST(0.1246e0 AS DECIMAL), 2) AS DOUBLE PRECISION)").fetchall() == [(0.12,)]
 
 
 def test_what_sqlalchemy_divides_by_is_not_cut_to_three_places(up):

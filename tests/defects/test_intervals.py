@@ -645,6 +645,7 @@ def test_a_left_join_stops_only_where_no_group_without_a_partner_can_decide(up):
         shares,
         f"{shares} ORDER BY -n DESC LIMIT 3",
         depots.format("docks"),
+        f"SELECT depot, n / SUM(n) OVER () FROM ({depots.format('depots')})",
     ]
     assert [sql for sql in lacking if stops(sql)] == []
     assert not stops(depots.format("depots"), largest=35)
@@ -656,7 +657,6 @@ def test_a_left_join_stops_only_where_no_group_without_a_partner_can_decide(up):
         f"SELECT l.lane, AVG(revenue) {rows} GROUP BY 1 ORDER BY 2 LIMIT 3",
         f"SELECT lane, n, SUM(n) OVER () FROM ({counts}) ORDER BY n DESC LIMIT 3",
         depots.format("depots"),
-        f"SELECT depot, n / SUM(n) OVER () FROM ({depots.format('depots')})",
     ]
     assert [sql for sql in whole if not stops(sql)] == []
     assert stops(counts, largest=5)

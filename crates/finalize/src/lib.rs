@@ -30,7 +30,7 @@ use ballpark_sql::columns::Columns;
 use ballpark_sql::dialect::comparable;
 use ballpark_sql::{Planned, Scalar, in_turn, obstacle, widen};
 use datafusion::logical_expr::utils::conjunction;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 pub use aggregate::Aggregate;
 use delta::Cell;
@@ -45,6 +45,7 @@ pub use sampled::MOST_GROUPS;
 pub use sampled::Sampled;
 pub use sampled::Shape;
 pub use unmatched::Unmatched;
+use unmatched::WithUnmet;
 use view::View;
 
 const MOST_CONTENDERS: usize = 64;
@@ -246,14 +247,33 @@ impl Finish {
         asked: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
+        let sampled = groups.measures[0].len();
+        let Some(all) = self.with_unmet_groups(groups)? else {
+            return self.estimate_groups((groups, sampled), estimator, asked, stop);
+        };
+        let estimator = WithUnmet { sample: estimator, groups: all.measures[0].len() };
+        let mut answer = self.estimate_groups((&all, sampled), &estimator, asked, stop)?;
+        answer.deciding.retain(|&group| (group as usize) < sampled);
+        answer.contenders.retain(|&(group, _)| (group as usize) < sampled);
+        Ok(answer)
+    }
+
+    /// The first so many of the groups are those that were `sampled`.
+    fn estimate_groups(
+        &self,
+        (groups, sampled): (&Groups, usize),
+        estimator: &dyn Estimator,
+        asked: &Asked,
+        stop: Stop,
+    ) -> Result<Answer> {
         let counted = groups.counted()?;
         let view = View { finish: self, groups, estimator: Some(estimator), counted: &counted, stop };
         let is_provisional =
             self.having.as_ref().is_some_and(|it| it.columns().iter().any(|&at| at >= self.keys));
-        match self.estimate_of(self.passing(&view)?, view, estimator, asked) {
+        match self.estimate_of(self.passing(&view)?, sampled, view, estimator, asked) {
             // The group whose key failed may pass HAVING only by its estimate. If it passes in the end, the query fails then.
             Err(error) if is_provisional && error.is_of_a_value() => {
-                self.estimate_of(Vec::new(), view, estimator, asked)
+                self.estimate_of(Vec::new(), sampled, view, estimator, asked)
             }
             answer => answer,
         }
@@ -262,6 +282,7 @@ impl Finish {
     fn estimate_of(
         &self,
         passing: Vec<u32>,
+        sampled: usize,
         view: View,
         estimator: &dyn Estimator,
         &Asked { confidence, max_rows, largest, ref interest }: &Asked,
@@ -274,8 +295,8 @@ impl Finish {
         let sizes = largest.iter().map(|&group| estimator.total(group as usize, 0));
         // An analyst who names her groups wants none for their size, but all that have those values.
         let by_size = met.as_ref().map_or(wanted, |met| if met.is_one_for_each { 0 } else { usize::MAX });
-        let has_all =
-            is_known && !self.may_lack_an_empty_group(&view, &returned, (by_size, sizes.take(by_size)))?;
+        let has_all = is_known
+            && !self.may_lack_an_empty_group(&view, (&returned, sampled), (by_size, sizes.take(by_size)))?;
         let unnamed = shown.len();
         let rivals = match met {
             None => rivals(&view, estimator, &largest, confidence)?,
@@ -318,8 +339,10 @@ impl Finish {
                     .map(|value| Cell { value, ..Cell::default() })
                     .collect(),
             };
-            for (cell, _) in cells.iter_mut().zip(&ambiguous).filter(|it| *it.1) {
-                *cell = Cell { value: cell.value, ..Cell::default() };
+            for (cell, &is_ambiguous, &group) in izip!(&mut cells, &ambiguous, &rows) {
+                if is_ambiguous || group as usize >= sampled {
+                    *cell = Cell { value: cell.value, ..Cell::default() };
+                }
             }
             let (cells, deciding) = cells.split_at(shown.len());
             for (error, cell) in errors.iter_mut().zip(deciding) {

@@ -10,7 +10,7 @@ use ballpark_sql::widen;
 use itertools::Itertools;
 
 use super::formula::Formula;
-use super::{Groups, Output, Stop, Unmatched, View};
+use super::{Groups, Output, Stop, View};
 use crate::Domain;
 use crate::Finish;
 
@@ -33,8 +33,8 @@ pub struct Sampled {
     pub(super) are_whole: bool,
     /// Some groups may be in the answer that no sample would ever meet.
     pub(super) may_lack_groups: bool,
-    /// Present if those in which no row has a partner may be among them.
-    pub(super) unmatched: Option<Unmatched>,
+    /// Whether those in which no row has a partner may be among them.
+    pub(super) may_lack_empty_groups: bool,
     /// How many have been read, over all partitions.
     pub(super) pairs: u32,
 }
@@ -76,7 +76,7 @@ impl Sampled {
             domains: shape.domains.to_vec(),
             are_whole: shape.are_whole,
             may_lack_groups: shape.may_lack_groups,
-            unmatched: finish.unmatched_beside(all.len()),
+            may_lack_empty_groups: finish.unmatched_beside(all.len()).is_some(),
             pairs,
         })
     }

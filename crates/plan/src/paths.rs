@@ -8,9 +8,14 @@ use crate::{ExactPlan, OnlinePlan, Source, online};
 
 /// Plans a query as one aggregation over a graph of joins, if it is that.
 pub fn online(query: &Typed, avoided: &[Source]) -> Result<Planned<OnlinePlan>> {
-    match online::plan(&query.simplified()?, &query.inputs, query.schema(), query.snapshot, avoided) {
+    let simplified = query.simplified()?;
+    match online::plan(&simplified, &query.inputs, query.schema(), query.snapshot, avoided) {
         Ok((mut plan, why)) => {
             plan.second_pass = why.map(|why| exact(query, why)).transpose()?;
+            if let Some(partners) = plan.finish.unmatched.as_ref().and_then(|it| it.listable_without) {
+                let listing = query.with(online::key_listing::plan(&simplified, partners)?);
+                plan.key_listing = Some(exact(&listing, "it lists the keys of a left join")?);
+            }
             Ok(Ok(plan))
         }
         Err(obstacle) => Ok(Err(obstacle)),

@@ -93,6 +93,9 @@ pub struct OnlinePlan {
     /// Present when totals are good for estimates but cannot give every digit, as for a median. After the
     /// last round, this gives the exact answer in place of [`Finish::exact`].
     pub second_pass: Option<ExactPlan>,
+    /// Present if a left join is sampled as an inner one. It lists the keys of all the groups, for
+    /// [`Finish::set_listed_keys`].
+    pub key_listing: Option<ExactPlan>,
     /// Present if each group lies within one value of the driver's shard key, and so may be read whole at once.
     pub key_of_a_group: Option<KeyOfAGroup>,
     pub expected: Expected,

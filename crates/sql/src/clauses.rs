@@ -300,6 +300,17 @@ pub fn negate_base(expr: &mut Expr) {
     }
 }
 
+/// DataFusion's LIKE always has an escape, so under `ESCAPE ''` each backslash is escaped.
+pub fn spell_out_no_escape(expr: &mut Expr) {
+    if let Expr::Like { pattern, escape_char: Some(escape), .. }
+    | Expr::ILike { pattern, escape_char: Some(escape), .. } = expr
+        && escape.value == Value::SingleQuotedString(String::new())
+        && let Some(escaped) = fill(r"replace($1, '\', '\\')", &[pattern])
+    {
+        (**pattern, escape.value) = (escaped, Value::SingleQuotedString(r"\".into()));
+    }
+}
+
 fn among(value: &Expr, values: &Expr, negated: bool) -> Option<Expr> {
     let mut expr = Box::new(value.clone());
     match values {

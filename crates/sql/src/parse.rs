@@ -34,21 +34,21 @@ pub fn parse(sql: &str) -> Result<ast::Statement> {
 /// `outer` is a SELECT from one subquery, whose place `inner` takes. Were they joined as text and parsed again, the
 /// other grammar might read the whole, and end a string elsewhere.
 pub fn around(outer: &str, inner: Box<Query>) -> Result<ast::Statement> {
-    prepared(joined(outer, inner)?)
+    prepared(ast::Statement::Query(joined(outer, inner)?))
 }
 
 pub fn view(sql: &str) -> Result<ast::Statement> {
-    prepare(joined("SELECT * FROM (SELECT 1) AS v", query_as_written(sql)?)?, true)
+    prepare(ast::Statement::Query(joined("SELECT * FROM (SELECT 1) AS v", query_as_written(sql)?)?), true)
 }
 
-fn joined(outer: &str, inner: Box<Query>) -> Result<ast::Statement> {
+pub fn joined(outer: &str, inner: Box<Query>) -> Result<Box<Query>> {
     let mut outer = query_as_written(outer)?;
     if let SetExpr::Select(select) = &mut *outer.body
         && let [ast::TableWithJoins { relation, .. }] = &mut select.from[..]
         && let ast::TableFactor::Derived { subquery, .. } = relation
     {
         *subquery = inner;
-        return Ok(ast::Statement::Query(outer));
+        return Ok(outer);
     }
     Err(Error::bug("a query has no place for a subquery"))
 }
@@ -275,6 +275,7 @@ impl VisitorMut for Prepare {
         self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
         clauses::negate_base(expr);
+        clauses::spell_out_no_escape(expr);
         if !self.is_stored {
             unsupported::label_bare_decimals(expr);
         }
@@ -382,7 +383,7 @@ impl VisitorMut for Prepare {
                     scopes::name_subqueries(select, height);
                     scopes::write_out_windows(select);
                     scopes::group_by_no_constants(select);
-                    scopes::write_out_aliases(select);
+                    flow(scopes::write_out_aliases(select))?;
                     using::qualify_merged(select, order.as_deref_mut());
                     flow(using::require_plain_merged(select, order.as_deref()))?;
                     flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;

@@ -10,7 +10,9 @@ use datafusion::sql::sqlparser::ast::{
     Expr, ObjectName, Query, SetExpr, SetOperator, SetQuantifier, Visit, Visitor,
 };
 
+use super::parse;
 use super::unions::in_parentheses;
+use crate::dialect::CAST_BRANCH;
 use crate::normalize;
 
 /// Of one query, but not of those inside it.
@@ -32,22 +34,40 @@ pub fn admit(query: &mut Query) -> Result<()> {
         if right.visit(&mut uses).is_break() {
             return refuse("names itself in a subquery; join to it instead");
         }
+        let is_by_place =
+            matches!(set_quantifier, SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None);
         if !uses.is_named {
+            if is_by_place {
+                mark_last_branch(&mut cte.query.body)?;
+            }
             if matches!(*cte.query.body, SetExpr::SetOperation { .. }) {
                 in_parentheses(&mut cte.query.body);
             }
         } else if has_clauses {
             return refuse("can have no WITH, ORDER BY or LIMIT of its own; end it with a WHERE");
-        } else if !matches!(
-            set_quantifier,
-            SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None
-        ) {
+        } else if !is_by_place {
             return refuse("cannot be united by name");
         } else {
             while let SetExpr::Query(nested) = &*cte.query.body {
                 cte.query = nested.clone();
             }
         }
+    }
+    Ok(())
+}
+
+/// Gives it the alias by which its types are checked, once they are known.
+fn mark_last_branch(union: &mut SetExpr) -> Result<()> {
+    match union {
+        SetExpr::Query(nested) => mark_last_branch(&mut nested.body)?,
+        SetExpr::SetOperation { right, .. } => {
+            in_parentheses(right);
+            if let SetExpr::Query(branch) = &mut **right {
+                *branch =
+                    parse::joined(&format!("SELECT * FROM (SELECT 1) AS \"{CAST_BRANCH}\""), branch.clone())?;
+            }
+        }
+        _ => {}
     }
     Ok(())
 }

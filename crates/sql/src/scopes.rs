@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
+use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference, plan_err};
 use datafusion::error::Result as Planned;
@@ -73,15 +74,16 @@ pub fn write_out_windows(select: &mut Select) {
 }
 
 /// As in DuckDB, a name in a HAVING is an alias before it is a column, unless it is a key or is aggregated.
-pub fn write_out_aliases(select: &mut Select) {
-    let Some(having) = &mut select.having else { return };
-    let Some(keys) = keys_of(&select.group_by, &select.projection) else { return };
+pub fn write_out_aliases(select: &mut Select) -> Result<()> {
+    let Some(having) = &mut select.having else { return Ok(()) };
+    let Some(keys) = keys_of(&select.group_by, &select.projection) else { return Ok(()) };
     let aliased = select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } => Some((normalize(alias), expr)),
         _ => None,
     });
     let aliases = aliased.filter(|(name, _)| !keys.iter().any(|key| is_column(key, name))).collect();
-    _ = VisitMut::visit(having, &mut Aliases { aliases, keys, closed: Vec::new(), subqueries: 0 });
+    let visit = VisitMut::visit(having, &mut Aliases { aliases, keys, places: Vec::new(), subqueries: 0 });
+    visit.break_value().map_or(Ok(()), Err)
 }
 
 /// With what each place or alias among them may stand for.
@@ -107,35 +109,55 @@ fn keys_of<'a>(group_by: &'a GroupByExpr, selected: &'a [SelectItem]) -> Option<
 struct Aliases<'a> {
     aliases: Vec<(String, &'a Expr)>,
     keys: Vec<&'a Expr>,
-    /// For each expression that it is in, whether the names there are columns.
-    closed: Vec<bool>,
+    /// One for each expression that the visit is in.
+    places: Vec<Place>,
     subqueries: usize,
 }
 
-impl VisitorMut for Aliases<'_> {
-    type Break = ();
+/// What a name that is both an alias and a column means in a part of a HAVING.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Alias,
+    Column,
+    /// In a copy of a key of the GROUP BY, DuckDB takes it for the alias and PostgreSQL for the column.
+    Ambiguous,
+}
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+impl VisitorMut for Aliases<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
         self.subqueries += 1;
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
         self.subqueries -= 1;
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        let is_closed = self.closed.last() == Some(&true) || self.subqueries > 0;
-        self.closed.push(is_closed || is_aggregate(expr) || self.keys.contains(&&*expr));
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let outer = self.places.last().copied().unwrap_or(Place::Alias);
+        self.places.push(match outer {
+            _ if self.subqueries > 0 || is_aggregate(expr) => Place::Column,
+            Place::Alias if self.keys.contains(&&*expr) => Place::Ambiguous,
+            _ => outer,
+        });
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if let (Some(false), Expr::Identifier(name)) = (self.closed.pop(), &*expr)
-            && let Some((_, meant)) = self.aliases.iter().find(|it| it.0 == normalize(name))
-        {
-            *expr = Expr::Nested(Box::new((*meant).clone()));
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let (Some(place), Expr::Identifier(name)) = (self.places.pop(), &*expr) else {
+            return ControlFlow::Continue(());
+        };
+        match (place, self.aliases.iter().find(|it| it.0 == normalize(name))) {
+            (Place::Alias, Some((_, meant))) => *expr = Expr::Nested(Box::new((*meant).clone())),
+            (Place::Ambiguous, Some(_)) => {
+                let advice = "write the alias by itself, or choose another";
+                let message = format!("in this HAVING, {name} is both a column and an alias; {advice}");
+                return ControlFlow::Break(Error::user("unsupported", message));
+            }
+            _ => {}
         }
         ControlFlow::Continue(())
     }
@@ -145,11 +167,15 @@ impl VisitorMut for Aliases<'_> {
 /// which table has it, so each such name is marked for [`ColumnsFirst`].
 pub fn aggregate_no_aliases(select: &Select, order: Option<&mut OrderBy>) {
     let Some(order) = order else { return };
+    _ = VisitMut::visit(order, &mut Aggregated { aliases: aliases_of(select), aggregates: 0, subqueries: 0 });
+}
+
+fn aliases_of(select: &Select) -> HashSet<String> {
     let aliases = select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(normalize(alias)),
         _ => None,
     });
-    _ = VisitMut::visit(order, &mut Aggregated { aliases: aliases.collect(), aggregates: 0, subqueries: 0 });
+    aliases.collect()
 }
 
 struct Aggregated {
@@ -218,9 +244,9 @@ fn is_column(expr: &Expr, name: &str) -> bool {
 }
 
 /// Whether any part of it is so, outside its subqueries.
-fn has_own(expr: &Expr, is_so: fn(&Expr) -> bool) -> bool {
-    struct Finder(fn(&Expr) -> bool, usize);
-    impl Visitor for Finder {
+fn has_own(expr: &Expr, is_so: impl FnMut(&Expr) -> bool) -> bool {
+    struct Finder<F>(F, usize);
+    impl<F: FnMut(&Expr) -> bool> Visitor for Finder<F> {
         type Break = ();
 
         fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
@@ -259,6 +285,8 @@ pub struct Doubts {
     bare: HashSet<String>,
     /// Those of them that are in a SELECT from several tables.
     beside_a_join: HashSet<String>,
+    /// Those of them that are in a WHERE, and are also aliases of its SELECT.
+    aliases: HashSet<String>,
     has_natural_join: bool,
     groups_by_all: bool,
     /// How many expressions the visit is in, and for each SELECT that it is in, whether that is so and has several tables.
@@ -294,6 +322,15 @@ impl Doubts {
             let name = &column.name;
             if self.beside_a_join.contains(name) && given().filter(|it| *it == name).count() > 1 {
                 return plan_err!("in a subquery, several tables have a column {name}; name its table");
+            }
+            // DuckDB would take it for the alias, and PostgreSQL for the outer column.
+            if self.aliases.contains(name)
+                && matches!(step, LogicalPlan::Filter(_))
+                && !given().contains(name)
+            {
+                return plan_err!(
+                    "in a subquery's WHERE, {name} is both an alias and {column}; write that, or choose another alias"
+                );
             }
             if self.bare.contains(name)
                 && !given().contains(name)
@@ -345,6 +382,15 @@ impl Visitor for Doubts {
             others => others.is_empty(),
         };
         self.selects.push((self.expressions > 0, !has_one_table));
+        if let Some(condition) = select.selection.as_ref().filter(|_| self.expressions > 0) {
+            let aliases = aliases_of(select);
+            has_own(condition, |part| {
+                if let Expr::Identifier(name) = part {
+                    self.aliases.extend(aliases.get(&normalize(name)).cloned());
+                }
+                false
+            });
+        }
         self.has_natural_join |= merged_by(&select.from).contains(&None);
         self.groups_by_all |= matches!(select.group_by, GroupByExpr::All(_))
             && select

@@ -2,14 +2,19 @@
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
+    BinaryOperator, CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
-use super::shorthand::{fill, text_of};
+use super::shorthand::{arguments, fill, text_of};
 use crate::dialect::check_interval;
 
 /// Of one expression, before those inside it.
 pub fn spell_out(expr: &mut Expr) -> Result<()> {
+    if taken_as_texts(expr).into_iter().map(unnested).any(is_instant) {
+        return refuse(
+            "a TIMESTAMPTZ as text would lack its offset; cast it to TIMESTAMP first, or use strftime",
+        );
+    }
     let spelled = match &mut *expr {
         Expr::AtTimeZone { timestamp, time_zone } => match unnested(timestamp) {
             Expr::AtTimeZone { timestamp, time_zone: first } if is_utc(first) => {
@@ -81,6 +86,22 @@ fn is_instant(time: &Expr) -> bool {
             ["now", "current_timestamp"].contains(&call.name.to_string().to_lowercase().as_str())
         }
         _ => false,
+    }
+}
+
+fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
+    use DataType::{Char, CharacterVarying, Text, Varchar};
+    match expr {
+        Expr::Cast {
+            expr,
+            data_type: Text | Varchar(_) | Char(_) | CharacterVarying(_) | DataType::String(_),
+            ..
+        } => vec![expr],
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => vec![left, right],
+        Expr::Function(call) if call.name.to_string().to_lowercase().starts_with("concat") => {
+            arguments(call).unwrap_or_default()
+        }
+        _ => Vec::new(),
     }
 }
 

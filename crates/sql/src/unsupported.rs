@@ -177,6 +177,16 @@ pub fn label_bare_decimals(expr: &mut Expr) {
         {
             label(expr, ALL_PLACES.into())
         }
+        // As Ibis spells every rounding for PostgreSQL. It would round twice, so that 0.1246 became 0.13.
+        Expr::Cast { kind: CastKind::Cast, expr: rounded, .. }
+            if rounded_bare(rounded).is_some()
+                && matches!(
+                    operands_of("round", rounded),
+                    Some([Expr::Cast { kind: CastKind::Cast, .. }, _])
+                ) =>
+        {
+            label(rounded, ALL_PLACES.into())
+        }
         Expr::Function(_)
             if operands_of("log", expr).is_some_and(|it| are_bare(&it))
                 || rounded_bare(expr).is_some_and(|kept| kept > BARE_PLACES as i64) =>

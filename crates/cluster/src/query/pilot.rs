@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballpark_error::{Error, Kind, Result};
+use ballpark_exact::checked_rows;
 use ballpark_plan::{Observation, OnlinePlan};
 
 use super::analysis::Analysis;
@@ -19,7 +20,11 @@ const COST_PER_ROW: f64 = 20e-9;
 impl Run {
     /// Runs a plan's pilots, and then the rounds of the plan that they lead to.
     pub async fn estimate(&mut self, plan: &Arc<OnlinePlan>, analysis: &mut Analysis) -> Result<Ending> {
-        let plan = self.piloted(plan, analysis).await?;
+        let mut plan = self.piloted(plan, analysis).await?;
+        if let Some(listing) = &plan.key_listing {
+            let keys = checked_rows(&self.exactly(listing, false).await?)?;
+            Arc::make_mut(&mut plan).finish.set_listed_keys(keys);
+        }
         Online::new(self, &plan, analysis)?.converge().await
     }
 

@@ -14,7 +14,6 @@ use itertools::{Itertools, izip};
 use super::column::{Doubt, Estimated, Kind, floats};
 use super::relation::{Pick, Relation, first};
 use super::{Context, Picking};
-use crate::Unmatched;
 use crate::delta::{Cell, Presence};
 use crate::{Answer, Asked, Bounds};
 use crate::{identity, worse};
@@ -103,12 +102,8 @@ impl Context {
         (relation.context.stop)()?;
         // However certain the rows are that have been met, the others may be as large.
         let has_all_rows = relation.is_complete() && !relation.is_picked;
-        let sizes = || largest.iter().map(|&row| relation.sizes[row as usize]);
-        // However small it is, one may change which rows are picked: by their ranks, an OFFSET, or a comparison with the least.
-        let may_matter =
-            |it: Unmatched| relation.is_picked || it.may_be_among(asked.largest.count(), sizes());
         let lacks_an_empty_group =
-            !(has_all_rows || relation.is_full) && relation.context.unmatched().any(may_matter);
+            !(has_all_rows || relation.is_full) && relation.context.may_lack_empty_groups();
         let are_largest = !ambiguous[shown..].contains(&true)
             && !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group

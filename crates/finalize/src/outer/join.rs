@@ -102,8 +102,7 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     let pair_of: UInt32Array = joined.iter().map(|it| it.1).collect();
     both.picks.extend(picks.into_iter().map(|(pick, _)| (pick, pair_of.clone())));
     both.is_picked |= is_picked;
-    if left.is_sampled && right.is_sampled && !both.is_complete() && both.context.unmatched().next().is_some()
-    {
+    if left.is_sampled && right.is_sampled && !both.is_complete() && both.context.may_lack_empty_groups() {
         // A row that lacks an empty group is as large as its other half.
         both.may_be_outranked.fill(true);
     }

@@ -50,7 +50,6 @@ use self::column::Column;
 use self::relation::Relation;
 use crate::Found;
 use crate::Part;
-use crate::Unmatched;
 pub use answer::Outlook;
 
 /// No step makes more rows than this.
@@ -112,12 +111,9 @@ impl Context {
         self.blocks.iter().any(|block| matches!(block, (Found::Sampled(it), 0) if it.sample.groups() == 0))
     }
 
-    /// Of the blocks that may lack the groups in which no row has a partner.
-    fn unmatched(&self) -> impl Iterator<Item = Unmatched> {
-        self.blocks.iter().filter_map(|(found, _)| match found {
-            Found::Sampled(sampled) => sampled.unmatched,
-            Found::Exact(_) => None,
-        })
+    /// Whether some block may lack the groups in which no row has a partner.
+    fn may_lack_empty_groups(&self) -> bool {
+        self.blocks.iter().any(|block| matches!(block, (Found::Sampled(it), _) if it.may_lack_empty_groups))
     }
 
     fn run(self: &Rc<Self>, plan: &LogicalPlan) -> Planned<Relation> {

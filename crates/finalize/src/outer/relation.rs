@@ -321,7 +321,7 @@ impl Relation {
         let is_sound =
             |key: &Column| key.is_certain() || key.estimated().is_some_and(|it| it.total.is_some());
         let may_lack_empty =
-            self.context.unmatched().next().is_some() && !(self.is_complete() && keys.iter().all(is_sound));
+            self.context.may_lack_empty_groups() && !(self.is_complete() && keys.iter().all(is_sound));
         if let Some((key, by)) = keys.iter().zip(by).next().filter(|_| fetch.is_some() && may_lack_empty) {
             // The total of an empty group is zero or NULL. Anything else may be whatever its expression makes of those.
             // So may a total from the other side of a join.

@@ -125,6 +125,11 @@ impl Expander<'_> {
         Terms::product(self.scope.may_be_null(expr).then_some(Factor::Test(known)).into_iter().collect())
     }
 
+    /// Whether computing any of their factors could raise an error.
+    pub fn may_fail(&self, terms: &Terms) -> bool {
+        terms.0.iter().flat_map(|(_, factors)| factors).any(|factor| self.scope.may_fail(factor.expr()))
+    }
+
     /// 1 where `condition` is true.
     pub fn test(&self, condition: &Expr) -> Terms {
         let parts =

@@ -13,7 +13,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
-use super::algebra::{Expander, Expansion, Terms};
+use super::algebra::{Expander, Expansion, Factor, Terms};
 use super::chain::Chain;
 use super::ends::{Spans, Summed, ends_of};
 use super::monotone::Monotone;
@@ -150,7 +150,14 @@ impl Sums {
                 obstacle("a sample tells only how many distinct values the largest table's shard key has")
             }
             ("count", false) => {
-                Ok(Aggregate::Count(self.sum(expander.expand(argument).present.times(&passed))?))
+                let Expansion { value, mut present } = expander.expand(argument);
+                // A value that is never NULL may still fail, so it is computed, unless a sum does that, as in AVG.
+                let is_summed =
+                    value.times(&passed).is_some_and(|it| self.measures.contains(&Measure::Sum(it)));
+                if expander.may_fail(&value) && !is_summed {
+                    present = Terms::product(vec![Factor::Test(argument.clone().is_not_null())]);
+                }
+                Ok(Aggregate::Count(self.sum(present.times(&passed))?))
             }
             ("sum", false) if scale.is_some() || data_type == DataType::Float64 => {
                 let Expansion { value, present } = expander.expand(argument);

@@ -25,6 +25,7 @@ mod ends;
 mod explain;
 mod flatten;
 mod fold;
+pub(crate) mod key_listing;
 mod lower;
 mod measures;
 mod monotone;
@@ -45,7 +46,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
-use ballpark_finalize::{Finish, Unmatched};
+use ballpark_finalize::{Finish, MOST_GROUPS, Unmatched};
 use ballpark_sql::{Input, Planned, Reference, obstacle};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
@@ -114,8 +115,15 @@ fn plan_knowing(
         let keyed = scope.facts_of(groups.iter().fold(0, |inputs, key| inputs | scope.inputs_of(key)));
         let by_rows = keyed.map(|facts| facts.table_rows().max(1.0) + f64::from(facts.optional));
         let most_groups = by_values.product::<f64>().min(by_rows.product());
-        plan.finish.unmatched =
-            Some(Unmatched { most_groups, most_rows: block.most_rows_without(partners, &scope) });
+        let expected_groups = groups.iter().map(|key| ranges::distinct(key, &scope)).product::<f64>();
+        let can_be_listed = expected_groups.min(most_groups) <= MOST_GROUPS as f64
+            && key_listing::is_possible(&block, &groups, partners, &scope);
+        plan.finish.unmatched = Some(Unmatched {
+            most_groups,
+            most_rows: block.most_rows_without(partners, &scope),
+            listable_without: can_be_listed.then_some(partners),
+            keys: None,
+        });
     }
     plan.pilot.remember(|| Origin {
         logical: logical.clone(),
@@ -206,6 +214,7 @@ fn laid_out(
         limits: design.limits,
         schema,
         second_pass: None,
+        key_listing: None,
         key_of_a_group,
         expected,
         domains,

@@ -190,7 +190,8 @@ impl OnlinePlan {
         self.pilot.block.into_iter().for_each(|is_pooled| plan.make_a_block(is_pooled));
         // The query is watching only those, for one that is given up.
         let is_read = |new: &Arc<Projection>| self.projections.iter().any(|old| old.name == new.name);
-        plan.projections.iter().all(is_read).then(|| Self { second_pass: self.second_pass.clone(), ..plan })
+        (plan.second_pass, plan.key_listing) = (self.second_pass.clone(), self.key_listing.clone());
+        plan.projections.iter().all(is_read).then_some(plan)
     }
 }
 

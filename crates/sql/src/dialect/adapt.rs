@@ -18,6 +18,7 @@ use itertools::Itertools;
 use super::casts::{
     as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union, with_nulls,
 };
+use super::letters::TextFunction;
 use super::refusals::{self, text_of, worked_out};
 use super::spans::keep_parts_of_sums;
 use super::text::with_short_lists;
@@ -47,6 +48,7 @@ fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     else {
         return adapt_step(plan.map_children(adapt_steps)?.data);
     };
+    refusals::check_recursive_step(&recursive_term)?;
     let first = adapt_steps(Arc::unwrap_or_clone(static_term))?.data;
     let turns =
         adapt_steps(reading_turns(&name, first.schema(), Arc::unwrap_or_clone(recursive_term))?)?.data;
@@ -57,6 +59,7 @@ fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 fn adapt_step(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Union(union) = node {
+        refusals::check_union(&union)?;
         return unify_union(union).map(Transformed::yes);
     }
     let adapter = Adapter::over(&node.inputs());
@@ -296,6 +299,14 @@ impl Adapter {
                 }
                 ("text_for_instant" | "text_for_column", [time]) if !self.type_of(time).is_string() => {
                     return Ok(time.clone());
+                }
+                // DataFusion plans SUBSTR as syntax, and so does not look it up by its name.
+                ("substr", _) => call.func = TextFunction::Substr.udf().into(),
+                ("to_hex", [number]) if self.type_of(number).is_integer() => {
+                    if self.type_of(number).is_signed_integer() {
+                        convert(number, &DataType::Int64);
+                    }
+                    return Ok(TextFunction::Upper.udf().call(vec![expr]));
                 }
                 ("regexp_like", [_, pattern, ..]) => keep_nulls(pattern),
                 ("now", []) => convert(&mut expr, &TIMESTAMP),

@@ -44,6 +44,7 @@ impl Adapter {
             }
             DataType::Float32 if from == DataType::Float64 => Kernel::Single.apply(value),
             _ if to.is_binary() && from.is_string() => respell(value, Spelling::ForBytes),
+            DataType::Boolean if from.is_string() => respell(value, Spelling::ForBoolean),
             _ if to.is_string() => self.write(value),
             _ if let Some(infinite) = text_of(value).and_then(|text| infinity::named(text, to)) => {
                 *value = infinite
@@ -252,7 +253,10 @@ fn shared_types(branches: &[Arc<LogicalPlan>]) -> Result<Vec<DataType>> {
         require_compatible(&types, Context::Union)?;
         let mut yielded = types.iter().map(|of| stronger(of, &types).unwrap_or(of.clone()));
         match yielded.try_fold(DataType::Null, |a, b| type_union_coercion(&a, &b)) {
-            // Beside a text it would have nanoseconds.
+            // DataFusion would read the text as a time, and DuckDB writes the time as a text.
+            Some(time) if time.is_temporal() && types.iter().any(DataType::is_string) => {
+                Ok(DataType::Utf8View)
+            }
             Some(DataType::Timestamp(..)) => Ok(TIMESTAMP),
             Some(common) => Ok(common),
             None => plan_err!(

@@ -2,6 +2,7 @@
 //!
 //! They sort, compare and group like any others, and stay infinite from one type to the other. Anything else would
 //! compute with their bits. So a query that names one, or reads a table which has one, fails if it is about to do that.
+//! The same goes for a stored day that lies beyond Arrow's calendar.
 
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ use super::{DAY, Kernel, TIMESTAMP};
 use crate::Reference;
 use crate::columns::facts::stored_range;
 
+/// From 1970, either way. Arrow's calendar ends soon after, about the year 262,000, and gives NULL for the parts of a later day.
+const MOST_DAYS: i64 = 95_000_000;
 /// These only choose among their arguments.
 const CHOOSERS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "struct"];
 
@@ -65,10 +68,9 @@ fn reads_any(plan: &LogicalPlan) -> Result<bool> {
             // The filter of a load is planned over a table that is not in the catalog, and whose rows may be any.
             let is_unknown = table.id == 0 && table.segments.is_empty();
             for (at, field) in table.schema.fields().iter().enumerate() {
-                if let Some(infinity) = infinity_of(field.data_type())
+                if let Some(limit) = limit_of(field.data_type())
                     && (is_unknown
-                        || stored_range(table, at)
-                            .is_some_and(|(low, high)| low <= -infinity || high >= infinity))
+                        || stored_range(table, at).is_some_and(|(low, high)| low < -limit || high > limit))
                 {
                     return Ok(TreeNodeRecursion::Stop);
                 }
@@ -87,6 +89,11 @@ fn infinity_of(of: &DataType) -> Option<i64> {
         DataType::Date32 => Some(i32::MAX.into()),
         _ => (*of == TIMESTAMP).then_some(i64::MAX),
     }
+}
+
+/// The greatest value that can be computed with.
+fn limit_of(of: &DataType) -> Option<i64> {
+    infinity_of(of).map(|_| if *of == TIMESTAMP { MOST_DAYS * DAY } else { MOST_DAYS })
 }
 
 fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
@@ -128,16 +135,18 @@ fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
 pub(super) fn finite(times: ArrayRef) -> Result<ArrayRef> {
     let has_one = match times.data_type() {
         DataType::Date32 => {
-            times.as_primitive::<Date32Type>().iter().flatten().any(|day| day.saturating_abs() == i32::MAX)
+            times.as_primitive::<Date32Type>().iter().flatten().any(|day| i64::from(day).abs() > MOST_DAYS)
         }
         _ => {
             let mut times = times.as_primitive::<TimestampMicrosecondType>().iter().flatten();
-            times.any(|time| time.saturating_abs() == i64::MAX)
+            times.any(|time| time.saturating_abs() > MOST_DAYS * DAY)
         }
     };
     if has_one {
         let advice = "leave it out first, as in CASE WHEN day < '9999-12-31' THEN day END";
-        let message = format!("an infinite date can only be selected, compared and grouped; {advice}");
+        let message = format!(
+            "an infinite date can only be selected, compared and grouped, like one beyond the year 262,000; {advice}"
+        );
         return Err(Error::user("unsupported", message).into());
     }
     Ok(times)

@@ -13,6 +13,8 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
+use serde::de::{Deserialize, Deserializer as _, MapAccess, Visitor};
+use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -77,7 +79,9 @@ impl ScalarUDFImpl for Json {
             document.zip(path).map_or(Ok(None), |(document, path)| find(document, &steps(path, is_index)?))
         });
         let values: ArrayRef = match self {
-            Self::Extract => Arc::new(found.collect::<Result<StringViewArray>>()?),
+            Self::Extract => {
+                Arc::new(found.map(|it| it?.map(minified).transpose()).collect::<Result<StringViewArray>>()?)
+            }
             Self::ExtractString => {
                 Arc::new(found.map(|it| it?.map_or(Ok(None), unquoted)).collect::<Result<StringViewArray>>()?)
             }
@@ -121,9 +125,9 @@ fn find<'a>(document: &'a str, steps: &[Step]) -> Result<Option<&'a str>> {
     let mut value = parsed::<&RawValue>(document)?.get();
     for step in steps {
         let inner = match *step {
-            Step::Key(key) if value.starts_with('{') => {
-                parsed::<std::collections::HashMap<String, &RawValue>>(value)?.get(key).copied()
-            }
+            Step::Key(key) if value.starts_with('{') => Deserializer::from_str(value)
+                .deserialize_map(FirstValue(key))
+                .map_err(|it| not_json(value, it))?,
             Step::Key(_) => None,
             Step::Index(index) => {
                 let items = items(value)?;
@@ -143,10 +147,77 @@ fn items(value: &str) -> Result<Vec<&RawValue>> {
 }
 
 fn unquoted(value: &str) -> Result<Option<String>> {
-    if value.starts_with('"') || value == "null" { parsed(value) } else { Ok(Some(value.into())) }
+    if value.starts_with('"') || value == "null" { parsed(value) } else { minified(value).map(Some) }
 }
 
-fn parsed<'a, T: serde::Deserialize<'a>>(text: &'a str) -> Result<T> {
-    serde_json::from_str(text)
-        .map_err(|error| Error::user("bad_value", format!("'{text:.40}' is not JSON: {error}")))
+/// Finds a key in an object. As in DuckDB, a key that is repeated has its first value.
+struct FirstValue<'a>(&'a str);
+
+impl<'de> Visitor<'de> for FirstValue<'_> {
+    type Value = Option<&'de RawValue>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> std::result::Result<Self::Value, A::Error> {
+        let mut found = None;
+        while let Some((key, value)) = entries.next_entry::<String, _>()? {
+            found = found.or((key == self.0).then_some(value));
+        }
+        Ok(found)
+    }
+}
+
+/// Valid JSON as DuckDB writes it: with no spaces, and one spelling for each string and number.
+///
+/// It goes token by token, since a parsed tree would lose repeated keys and the digits of long integers.
+fn minified(mut rest: &str) -> Result<String> {
+    let mut written = String::new();
+    while let Some(first) = rest.chars().next() {
+        let token = match first {
+            '"' | '-' | '0'..='9' => <&RawValue>::deserialize(&mut Deserializer::from_str(rest))
+                .map_err(|it| not_json(rest, it))?
+                .get(),
+            _ => &rest[..first.len_utf8()],
+        };
+        match first {
+            '"' if token.contains('\\') => written += &string(&parsed::<String>(token)?),
+            '-' | '0'..='9' => written += &number(token),
+            _ => written += token.trim(),
+        }
+        rest = &rest[token.len()..];
+    }
+    Ok(written)
+}
+
+/// Unlike `serde_json`, DuckDB writes the digits of an escape in upper case.
+fn string(text: &str) -> String {
+    let letters = text.chars().map(|letter| match letter {
+        '"' | '\\' | '\n' | '\r' | '\t' => letter.escape_default().to_string(),
+        '\u{8}' => r"\b".into(),
+        '\u{c}' => r"\f".into(),
+        ..' ' => format!(r"\u{:04X}", u32::from(letter)),
+        _ => letter.into(),
+    });
+    format!("\"{}\"", letters.collect::<String>())
+}
+
+/// Integers of any length keep their digits, and so do numbers that are too large for a double.
+fn number(token: &str) -> String {
+    match token.parse::<f64>().ok().filter(|value| value.is_finite() && token.contains(['.', 'e', 'E'])) {
+        Some(value) if value != 0.0 && !(1e-6..1e21).contains(&value.abs()) => format!("{value:e}"),
+        Some(value) if value.fract() == 0.0 => format!("{value}.0"),
+        Some(value) => value.to_string(),
+        None if token == "-0" => "0".into(),
+        None => token.into(),
+    }
+}
+
+fn parsed<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T> {
+    serde_json::from_str(text).map_err(|error| not_json(text, error))
+}
+
+fn not_json(text: &str, error: serde_json::Error) -> Error {
+    Error::user("bad_value", format!("'{text:.40}' is not JSON: {error}"))
 }

@@ -97,9 +97,12 @@ pub const ALL_PLACES: &str = "all places";
 /// How many such a DECIMAL has.
 pub const BARE_PLACES: usize = 3;
 const BARE_DECIMAL: DataType = LogicalType::BareDecimal.stored_type();
+/// The alias of the last branch of a union under WITH RECURSIVE. DuckDB casts it to the types of the others, even if it does not recur.
+pub const CAST_BRANCH: &str = "#cast branch";
 
 pub fn lost_places() -> ballpark_error::Error {
-    let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many";
+    let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many, \
+                   and in Ibis use ballpark.ibis.connect";
     ballpark_error::Error::user("unsupported", message)
 }
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);

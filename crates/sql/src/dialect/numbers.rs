@@ -24,7 +24,7 @@ use super::adapt::constant;
 use super::casts::{as_written, convert};
 use super::logical_types;
 use super::refusals::text_of;
-use super::{ALL_PLACES, BARE_DECIMAL, BARE_PLACES, Kernel, SOUGHT, digits, lost_places, type_of};
+use super::{ALL_PLACES, BARE_DECIMAL, BARE_PLACES, Kernel, SOUGHT, Spelling, digits, lost_places, type_of};
 use crate::EXACT_SUM;
 use crate::Reference;
 
@@ -96,6 +96,10 @@ impl Number {
         match *value {
             ScalarValue::Int64(Some(it)) if i32::try_from(it).is_ok() => Whole(10),
             ScalarValue::UInt64(_) | ScalarValue::Decimal128(_, 19.., 0) => HUGEINT,
+            // The zero of `0.5` counts as a digit.
+            ScalarValue::Decimal128(_, all @ ..38, places) if all as i8 == places => {
+                Decimal(i32::from(all) + 1, places.into())
+            }
             _ if value.data_type().is_string() => Untyped,
             _ => Self::of(&value.data_type()),
         }
@@ -316,6 +320,7 @@ impl Follower {
         if let Some((schema, _)) = self.scopes.last() {
             logical_types::settle(expr, &of.iter().map(|it| it.stored_as_text()).collect_vec(), schema)?;
         }
+        write_fractions(expr, &of)?;
         let first = of.first().copied().unwrap_or(Number::None);
         if label_of(expr) == Some(KEPT_WHOLE) && self.may_lose_places(expr, first) {
             return Err(lost_places().into());
@@ -471,6 +476,31 @@ impl Follower {
             other => other,
         }
     }
+}
+
+/// If an expression takes its operands as texts, spells out those whose types, `of`, have no digit before the point.
+fn write_fractions(expr: &mut Expr, of: &[Number]) -> Result<()> {
+    let takes_texts = match &*expr {
+        Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
+            field.data_type().is_string()
+        }
+        Expr::BinaryExpr(it) => it.op == Operator::StringConcat,
+        Expr::ScalarFunction(call) => ["concat", "concat_ws"].contains(&call.name()),
+        Expr::AggregateFunction(call) => call.func.name() == "string_agg",
+        _ => false,
+    };
+    if takes_texts {
+        // The further operands of an aggregate are its separator, its filter and the keys of its order.
+        let mut types = of.iter().take(if matches!(expr, Expr::AggregateFunction(_)) { 1 } else { of.len() });
+        let write = |operand| match types.next() {
+            Some(Decimal(all, places)) if all == places => {
+                Ok(Transformed::yes(Spelling::OfFraction.of(operand)))
+            }
+            _ => Ok(Transformed::no(operand)),
+        };
+        *expr = std::mem::take(expr).map_children(write).data()?;
+    }
+    Ok(())
 }
 
 pub(super) fn label_of(value: &Expr) -> Option<&str> {

@@ -8,7 +8,7 @@
 //! | `\\1` and `\10` in a replacement | groups 1 and 10 | a backslash and `1`; group 1 and `0` |
 //! | the flag `m` | `^` and `$` match at each line | undoes the flag `s` |
 
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Like, Operator, lit};
 
 use super::Spelling;
 use super::adapt::Adapter;
@@ -17,14 +17,25 @@ use super::refusals::text_of;
 impl Adapter {
     /// Of one expression, but not of those inside it.
     pub fn respell_patterns(&self, expr: &mut Expr) {
-        use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-        use Spelling::{ForFlags, ForPattern, ForReplacement};
+        use Operator::{
+            ILikeMatch, LikeMatch, NotILikeMatch, NotLikeMatch, RegexIMatch, RegexMatch, RegexNotIMatch,
+            RegexNotMatch,
+        };
+        use Spelling::{ForFlags, ForLike, ForPattern, ForReplacement};
         let (arguments, spellings): (&mut [Expr], &[Spelling]) = match expr {
             Expr::BinaryExpr(BinaryExpr {
                 op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch,
                 right,
                 ..
             }) => (std::slice::from_mut(right), &[ForPattern]),
+            Expr::BinaryExpr(BinaryExpr {
+                op: LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch,
+                right: pattern,
+                ..
+            })
+            | Expr::Like(Like { pattern, escape_char: None, .. }) => {
+                (std::slice::from_mut(pattern), &[ForLike])
+            }
             Expr::SimilarTo(like) => (std::slice::from_mut(&mut like.pattern), &[ForPattern]),
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
                 ("regexp_like", [_, rest @ ..]) => (rest, &[ForPattern, ForFlags]),

@@ -7,13 +7,15 @@ use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, not_impl_e
 use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, Union, WindowFrame, WindowFrameBound,
+    WindowFrameUnits,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::adapt::{Adapter, constant};
 use super::spelling::has_zone;
-use super::{DAY, Kernel, digits};
+use super::{CAST_BRANCH, DAY, Kernel, digits};
+use crate::once::{has, is_volatile};
 
 /// Of one expression, but not of those inside it.
 pub fn check(expr: &Expr, adapter: &Adapter) -> Result<()> {
@@ -30,6 +32,51 @@ pub fn check_step(step: &LogicalPlan, adapter: &Adapter) -> Result<()> {
     let differ = |(a, b): &(Expr, Expr)| kind(a).zip(kind(b)).is_some_and(|(a, b)| a != b);
     if join.null_equality == NullEquality::NullEqualsNull && join.on.iter().any(differ) {
         return not_impl_err!("the two sides of this EXCEPT or INTERSECT differ in type; cast one of them");
+    }
+    Ok(())
+}
+
+/// DuckDB gives these unions other types than DataFusion does.
+pub fn check_union(union: &Union) -> Result<()> {
+    let Some(last) = union.inputs.last() else { return Ok(()) };
+    let is_cast =
+        matches!(last.inputs()[..], [LogicalPlan::SubqueryAlias(it)] if it.alias.table() == CAST_BRANCH);
+    for (at, number) in (0..last.schema().fields().len()).zip(1..) {
+        let types: Vec<_> = union.inputs.iter().map(|branch| branch.schema().field(at).data_type()).collect();
+        if types.iter().any(|of| of.is_string())
+            && types.iter().any(|of| matches!(of, DataType::Interval(_) | DataType::Duration(_)))
+        {
+            return not_impl_err!(
+                "column {number} of a UNION has a text beside an interval; cast one of them"
+            );
+        }
+        if let [earlier @ .., last] = &types[..]
+            && is_cast
+            && !earlier.iter().any(|of| holds_all(of, last))
+        {
+            return not_impl_err!(
+                "under WITH RECURSIVE, column {number} of a UNION has another type in its last branch; cast it"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Whether a cast to `wider` changes no value of `other`, though it may fail.
+fn holds_all(wider: &DataType, other: &DataType) -> bool {
+    wider == other
+        || other.is_null()
+        || wider.is_string() && other.is_string()
+        || digits(wider).zip(digits(other)).is_some_and(|((_, kept), (_, places))| places <= kept)
+}
+
+/// DuckDB answers a subquery anew in every turn of a recursive CTE, and DataFusion only once.
+pub fn check_recursive_step(step: &LogicalPlan) -> Result<()> {
+    let is_drawn_once = |node: &LogicalPlan| matches!(node, LogicalPlan::Subquery(it) if it.outer_ref_columns.is_empty() && has(node, is_volatile));
+    if has(step, is_drawn_once) {
+        return not_impl_err!(
+            "a subquery in the step of a recursive CTE cannot be random; call random() outside it"
+        );
     }
     Ok(())
 }
@@ -139,16 +186,8 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             ("trunc", [value, _]) if type_of(value) == DataType::Float32 => {
                 "cast a FLOAT to DOUBLE before it is cut to so many places"
             }
-            ("split_part", [_, separator, _])
-                if uncast(separator).and_then(ScalarValue::try_as_str) == Some(Some("")) =>
-            {
-                "an empty separator is not supported; use SUBSTR"
-            }
             ("overlay", [_, _, _, count]) if !is_count(count) => {
                 "OVERLAY is not supported unless its count is a constant, and not negative; use SUBSTR"
-            }
-            ("substr", [_, numbers @ ..]) if numbers.iter().any(is_negative) => {
-                "SUBSTR with a negative start or length is not supported; use RIGHT or LEFT"
             }
             _ => return None,
         },

@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{AsArray, StringViewArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::compute::kernels::zip::zip;
+use arrow::datatypes::{DataType, Float64Type};
 use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
 use ballpark_timezone::{parse_instant, split_zone_name};
@@ -17,12 +18,17 @@ use itertools::Itertools;
 
 use super::patterns;
 
+const NEGATIVE_NAN: &str = "-nan";
+const TRUTH_VALUES: [&str; 10] = ["true", "t", "yes", "y", "1", "false", "f", "no", "n", "0"];
+
 /// Each gives a text. Those that take one ready it for Arrow's cast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Spelling {
     OfFloat,
     OfTime,
     OfBytes,
+    /// A decimal whose type has no digit before the point. DuckDB writes no zero there.
+    OfFraction,
     /// A time without its offset, which a TIMESTAMP ignores. Arrow would turn it to UTC.
     ForTime,
     /// The same in UTC, for a TIMESTAMPTZ.
@@ -45,6 +51,10 @@ pub enum Spelling {
     ForInterval,
     /// A text that is to be bytes, unless it has an escape. PostgreSQL and DuckDB read those differently, and Arrow not at all.
     ForBytes,
+    /// A truth value. Arrow reads more words as one than DuckDB does, so the others are put in quotes.
+    ForBoolean,
+    /// The pattern of a LIKE with no ESCAPE, unless it has a backslash. That escapes in PostgreSQL, and not in DuckDB.
+    ForLike,
     /// The arguments of a regular expression's function, for the library that runs it.
     ForPattern,
     ForReplacement,
@@ -52,7 +62,10 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 20] = [
+        Self::OfFraction,
+        Self::ForBoolean,
+        Self::ForLike,
         Self::OfBytes,
         Self::ForBytes,
         Self::ForColumn,
@@ -95,6 +108,7 @@ impl Spelling {
 
     pub(super) fn respell(self, text: &str) -> Result<Cow<'_, str>> {
         Ok(match self {
+            Self::OfFloat if text == NEGATIVE_NAN => text.into(),
             Self::OfFloat => float(text).into(),
             Self::OfTime if text.starts_with(['-', '+']) || text.starts_with("0000") => {
                 return Err(unsupported(text, "only the years from 1 to 9999 can be written as text"));
@@ -122,7 +136,17 @@ impl Spelling {
             Self::ForBytes if text.contains('\\') => {
                 return Err(unsupported(text, "write bytes with no backslash, or as decode('..', 'hex')"));
             }
-            Self::ForColumn | Self::ForHugeint | Self::ForBytes => text.into(),
+            Self::ForLike if text.contains('\\') => {
+                let advice = r"after the pattern of this LIKE, write ESCAPE '\' if a backslash escapes, or else ESCAPE ''";
+                return Err(unsupported(text, advice));
+            }
+            Self::ForBoolean if !TRUTH_VALUES.iter().any(|word| word.eq_ignore_ascii_case(text)) => {
+                format!("\"{text}\"").into()
+            }
+            Self::ForColumn | Self::ForHugeint | Self::ForBytes | Self::ForLike | Self::ForBoolean => {
+                text.into()
+            }
+            Self::OfFraction => text.replacen("0.", ".", 1).into(),
             Self::OfBytes => text.bytes().map(escaped).join("").into(),
             Self::ForTimeOfDay => LogicalType::Time.canonical(text)?.into(),
             Self::ForUuid => LogicalType::Uuid.canonical(text)?.into(),
@@ -156,6 +180,15 @@ fn escaped(byte: u8) -> String {
         b' '..=b'~' if !br#"\'""#.contains(&byte) => char::from(byte).into(),
         _ => format!("\\x{byte:02X}"),
     }
+}
+
+/// Floats as texts. Arrow writes every NaN alike.
+fn with_signs_of_nans(floats: &ArrayRef) -> Planned<ArrayRef> {
+    let doubles = cast(floats, &DataType::Float64)?;
+    let has_sign = BooleanArray::from_unary(doubles.as_primitive::<Float64Type>(), |it| {
+        it.is_nan() && it.is_sign_negative()
+    });
+    Ok(zip(&has_sign, &StringViewArray::new_scalar(NEGATIVE_NAN), &cast(floats, &DataType::Utf8View)?)?)
 }
 
 /// Takes the shortest digits that tell it from its neighbours.
@@ -284,6 +317,9 @@ impl ScalarUDFImpl for Spelling {
             Self::ForPattern => "text_for_pattern",
             Self::ForReplacement => "text_for_replacement",
             Self::ForFlags => "text_for_flags",
+            Self::OfFraction => "text_of_fraction",
+            Self::ForBoolean => "text_for_boolean",
+            Self::ForLike => "text_for_like",
         }
     }
 
@@ -304,6 +340,7 @@ impl ScalarUDFImpl for Spelling {
         let values = match self {
             // This cast fails where the next would give a NULL.
             Self::OfBytes => call.args[0].cast_to(&DataType::Utf8View, None)?.to_array(call.number_rows)?,
+            Self::OfFloat => with_signs_of_nans(&call.args[0].to_array(call.number_rows)?)?,
             _ => call.args[0].to_array(call.number_rows)?,
         };
         let texts = cast(&values, &DataType::Utf8View)?;

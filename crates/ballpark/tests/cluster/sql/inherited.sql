@@ -77,9 +77,7 @@ SELECT UNNEST('[air, sea]'::VARCHAR[]);
 SELECT MAX((sold - TIMESTAMP '1969-06-01')::VARCHAR) FROM lines;
 SELECT MAX(concat('after ', sold - TIMESTAMP '1969-06-01')) FROM lines;
 SELECT TRY_CAST('7' AS INTERVAL);
-SELECT MAX(split_part(mode, '', 2)) FROM lines;
 SELECT MAX(OVERLAY(mode PLACING 'x' FROM 2 FOR -1)) FROM lines;
-SELECT MAX(SUBSTR(mode, -2)) FROM lines;
 SELECT STRING_AGG(name, NULL) FROM products;
 
 -- error: COALESCE
@@ -159,3 +157,7 @@ SELECT (SELECT COUNT(*) FROM products HAVING COUNT(*) < 0) IS NULL;
 SELECT COUNT(*) FROM products WHERE id <> COALESCE((SELECT 1 FROM orders WHERE fee < -1000), 3);
 SELECT COALESCE(n, -1) FROM (SELECT (SELECT 1 FROM products WHERE id < 0) AS n);
 SELECT id, COALESCE((SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100 GROUP BY product_id), -1) FROM products p;
+
+-- exact
+SELECT MAX(split_part(mode, '', 2)) FROM lines;
+SELECT MAX(SUBSTR(mode, -2)) FROM lines;

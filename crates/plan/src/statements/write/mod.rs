@@ -139,7 +139,8 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let mut with_it = snapshot.clone();
     std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), view.clone());
     // A restored view may make sense only with the columns that it was made with.
-    let tried = if restored.is_some() { format!("SELECT * FROM {}", ballpark_sql::quoted(&name)) } else { sql };
+    let tried =
+        if restored.is_some() { format!("SELECT * FROM {}", ballpark_sql::quoted(&name)) } else { sql };
     exactly(parse::parse(&tried)?, &with_it)?;
     let binding = views::bind(&view, &with_it)?;
     view.meaning = binding.meaning;

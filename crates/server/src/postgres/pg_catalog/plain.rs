@@ -287,9 +287,13 @@ impl<'a> MakePlain<'a> {
             {
                 Some(Expr::value(Value::Boolean(true)))
             }
-            // DataFusion's only escape is the backslash.
-            Expr::Like { pattern, escape_char: escape @ Some(_), .. } => {
-                let escape = escape.take()?.value.into_string().filter(|escape| !escape.is_empty())?;
+            // DataFusion's only escape is the backslash. Tools count on it being the default, as it is in PostgreSQL.
+            Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
+                let escape = escape_char
+                    .replace(text("\\").into())?
+                    .value
+                    .into_string()
+                    .filter(|escape| !escape.is_empty())?;
                 let _ = visit_expressions_mut(pattern, |part| {
                     if let (Expr::Value(_), Some(old)) = (&*part, string(part)) {
                         *part = Expr::value(text(&old.replace(&escape, "\\")));
