@@ -20,17 +20,19 @@ reads a file as the command would. A value is parsed in its plain spelling first
 | `\"` and spaces before a quote | Rewrite the bytes to RFC 4180, for such files only | csv-core's own escape drops the backslash of `C:\temp`. |
 | Month names and times | A few regular expressions | A list of strptime formats must be tried one by one for each value, and cannot say which orders fit. |
 
-**What it costs clean CSV.** Milliseconds to read a file, with the reader alone at full optimisation, in four alternating runs on three cores of a busy machine.
+**What it costs clean CSV.** The survey and the reader alone, at full optimisation: the median and range of 16 alternating runs, on three cores of a busy machine.
 
 | File | Before | After |
 |---|---|---|
-| 8 million rows of 3 columns, with text first | 793, 1015, 962, 902 | 957, 560, 873, 778 |
-| 3 million rows of 7 columns | 975, 535, 436, 490 | 808, 680, 484, 447 |
+| 8 million rows of 3 columns, with text first | 987 ms (859 to 1145), 1.51 s of CPU | 976 ms (790 to 1350), 1.66 s of CPU |
+| 3 million rows of 7 columns | 696 ms (522 to 858), 1.35 s of CPU | 794 ms (649 to 1183), 1.60 s of CPU |
 
 The survey takes about 10 to 30 ms more for a file. The first version read the narrow file about 40% slower, because it compared each row's first field with every word for a
 total, on the thread that cuts rows. A table of the words' first and last two bytes rules most rows out, and a row with no quoted field is no longer searched for quotes. The two were measured only together.
+Comparing each row with the one above, to find subtotals, took about 14% more CPU than before on the narrow file, so that waits for a likely label too. Indexing a column's bounds
+by row, which was expected to be faster than stepping through them, took about 45% more, and was taken back.
 
-**What cannot be told.** Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
+**What cannot be told.** A subtotal with no label, or with one beyond the fourth field, is noticed only as the last row. Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
 `950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
 
 **Tests.** crates/lake/tests/files/as_saved.rs and tests/defects/test_files_as_saved.py.

@@ -5,7 +5,7 @@ import pytest
 import test_lake
 from test_lake import write
 
-embedded, store = test_lake.embedded, test_lake.store
+embedded, store, store_url = test_lake.embedded, test_lake.store, test_lake.store_url
 
 SHEET = "Winter rates;;\n;;\ncarrier;shipped;charge\nPeña;03.04.2026;1.200,75 €\n;;\nAlder;05.04.2026;(150,25 €)\n"
 TOTALS = "Total;;1.050,50 €\n"

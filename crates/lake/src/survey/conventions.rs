@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::evidence::{Dates, Evidence, Numbers};
 use super::kind::{Kind, Sighting, refusal};
 use crate::options::{DateStyle, DecimalMark, TextOptions};
-use crate::read::notation::{Decimals, Notation, PERCENT};
+use crate::read::notation::{Decimals, LEDGER_SIDES, Notation, PERCENT};
 use crate::read::values::{DATES_ADVICE, DECIMAL_ADVICE, PERCENT_ADVICE, TIMESTAMP};
 
 /// Words in a column's name that suggest a date.
@@ -190,6 +190,10 @@ impl<'a> Conventions<'a> {
                 format!("{seen}, which may have a decimal comma or be a list"),
                 advice,
             ));
+        }
+        if let Some(seen) = LEDGER_SIDES.iter().find_map(|side| numbers.units.get(side)) {
+            let advice = format!("write the negative amounts with a minus, or give --type {name}=VARCHAR");
+            return Err(refusal(name, format!("{seen}, a credit or debit whose sign is unknown"), advice));
         }
         match numbers.units.iter().collect_vec()[..] {
             [(_, one), (_, other), ..] => Err(refusal(

@@ -70,8 +70,9 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
             let syntax =
                 if reader.dialect.delimiter == b';' { Syntax::SemicolonField } else { Syntax::Field };
-            let mut has_nulls = vec![false; reader.names.len()];
+            let (mut has_nulls, mut has_rows) = (vec![false; reader.names.len()], false);
             while let Some(records) = reader.next_batch()? {
+                has_rows |= records.len() > 0;
                 has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
                     let values = records.column(field).inspect(|value| has_nulls[field] |= value.is_none());
@@ -83,7 +84,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 }
             }
             // Where some column always has a value, a row with none is only a gap in a sheet.
-            if has_empty_rows && !has_nulls.contains(&false) {
+            if has_empty_rows && !(has_rows && has_nulls.contains(&false)) {
                 return Err(empty_rows_error());
             }
             notes.extend(reader.title.map(|title| {

@@ -93,6 +93,7 @@ fn amounts_are_read_in_the_usual_spellings() {
         (',', "CHF 1'200|CHF 12'200.75|150.25-"),
         (',', "１２００|１２２００．７５|(150.25)"),
         (',', "1.200 €|12.200,75 €|-150,25 €"),
+        (';', "1.200,-|12.200,75|150,25-"),
         (';', "1.200|12200,75|-1,5025E+02"),
     ] {
         assert_same(&column(delimiter, amounts), "", &column(',', "1200|12200.75|-150.25"));
@@ -116,6 +117,7 @@ fn amounts_that_could_be_other_numbers_are_refused() {
     let unlike: [(_, &[u8]); 2] = [("a.csv", b"k,x\na,1.250\n"), ("b.csv", b"k;x\nb;980,50\n")];
     assert!(load(&unlike, &[], None).unwrap_err().message.contains("--decimal"));
     for (values, words) in [
+        ("150.25 CR|20.00", "credit or debit"),
         ("$5|€5", "currency"),
         ("1.5|2,5", "decimal separator"),
         ("555 123 456", "may be a code"),
@@ -194,6 +196,15 @@ fn what_may_be_data_is_refused() {
     assert_needs("Our staff,\nname,city\nAda,Oslo\n", "--skip-lines 1", "name,city\nAda,Oslo\n");
     assert_same(&format!("{TABLE}Total,75,7.75\n\n(3 rows)\n"), "--skip-footer 2", TABLE);
     assert!(read(format!("{TABLE}torn\nElm,1,2\n"), "--skip-footer 1", None).is_err());
+    let group = "day,carrier,mode,kg\n2026-04-01,Alder,road,1\n2026-04-01,Birch,road,5\n";
+    let next = "2026-04-02,Cedar,rail,4\n";
+    assert_needs(
+        &format!("{group}2026-04-01,Total,road,6\n{next}"),
+        "--totals skip",
+        &format!("{group}{next}"),
+    );
+    assert_needs(&format!("{TABLE}Total (3),,7.76\n"), "--totals skip", TABLE);
+    assert_refused("a,b\n,\n", None, "--empty-rows keep");
     assert_refused("a,b\n1,\n,\n,2\n", None, "--empty-rows keep");
 }
 

@@ -32,6 +32,8 @@ const WORDS: [&str; 22] = [
     "合計",
     "합계",
 ];
+/// A label is sought among so many of the first fields of a row.
+const LABEL_FIELDS: usize = 4;
 const NEAREST_TERMS: usize = 200;
 const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
 
@@ -52,29 +54,39 @@ const fn pair(first: u8, second: u8) -> usize {
     (first as usize % 32) * 32 + second as usize % 32
 }
 
-/// Whether the last of the rows has a label such as `Total` or `Alder Total`, and after it nothing but amounts.
+/// Whether the last of the rows has a label such as `Total` or `Alder Total`, and otherwise only amounts and the keys of
+/// its group, which the row above has too.
 ///
-/// This is asked of every row of every file, so the usual answer takes only a glance at one field.
+/// This is asked of every row of every file, so the usual answer takes only a glance at four bytes of a few fields.
 #[inline]
 pub fn is_labelled(rows: Rows) -> bool {
-    let mut cells = rows.last_cells().enumerate().filter(|(_, cell)| !cell.is_empty());
-    let Some((field, label)) = cells.next() else { return false };
-    let label = bare(label);
-    let (&[a, b, ..], &[.., y, z]) = (label, label) else { return false };
-    if !(EDGES[pair(a, b)].0 || EDGES[pair(y, z)].1) {
-        return false;
-    }
+    let cells = rows.last_cells().take(rows.fields - 1).enumerate();
+    cells.take(LABEL_FIELDS).any(|(field, cell)| match (cell, cell) {
+        (&[a, b, ..], &[.., y, z]) => {
+            let may_be_label =
+                EDGES[pair(a, b)].0 | EDGES[pair(y, z)].1 | (a == b' ') | (z == b' ') | (z == b':');
+            may_be_label && is_labelled_by(rows, field, cell)
+        }
+        _ => false,
+    })
+}
+
+#[cold]
+fn is_labelled_by(rows: Rows, field: usize, label: &[u8]) -> bool {
     let Some(group) = beside_total_word(label) else { return false };
     // A subtotal repeats the name of its group, which `Total Quality Freight` does not.
     let is_label = [&b""[..], b"grand", b"sub", b"general", "général".as_bytes()]
         .iter()
         .any(|it| it.eq_ignore_ascii_case(group))
         || rows.len() > 1 && rows.cell(rows.len() - 2, field).as_bytes() == group;
-    let others = || {
-        (field + 1..rows.fields).map(|it| rows.cell(rows.len() - 1, it)).filter(|it| !["", "-"].contains(it))
-    };
+    let others = (field + 1..rows.fields).map(|it| (it, rows.cell(rows.len() - 1, it)));
     let is_amount = |cell| MARKS.iter().any(|&mark| amount(cell, mark).is_some());
-    is_label && others().next().is_some() && others().all(is_amount)
+    let is_key =
+        |field| rows.len() > 1 && rows.cell(rows.len() - 1, field) == rows.cell(rows.len() - 2, field);
+    is_label
+        && (0..field).all(|field| rows.cell(rows.len() - 1, field).is_empty() || is_key(field))
+        && others.clone().any(|(_, cell)| is_amount(cell))
+        && others.clone().all(|(field, cell)| ["", "-"].contains(&cell) || is_key(field) || is_amount(cell))
 }
 
 /// Whether the last of the rows has the sums of the others. `are_all` is false if earlier rows are no longer at hand.
@@ -84,6 +96,8 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
     let has_label = (0..rows.fields).any(|field| beside_total_word(cell(field).as_bytes()).is_some());
     let lacks_key = cell(0).is_empty() && (0..last).all(|row| !rows.cell(row, 0).is_empty());
     let stands_out = has_label || lacks_key;
+    // A sheet sums its amounts before it rounds them for display.
+    let tolerance = if has_label { 0.005 } else { 1e-9 };
     MARKS.into_iter().any(|mark| {
         if !stands_out && (!are_all || crate::survey::is_number_or_date(cell(0))) {
             return false;
@@ -101,7 +115,7 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
                 return None;
             }
             let (count, sum) = terms.fold((0, 0.0), |(count, sum), term| (count + 1, sum + term));
-            let fits = if are_all { (total / sum - 1.0).abs() < 1e-9 } else { total / sum >= 1.0 };
+            let fits = if are_all { (total / sum - 1.0).abs() < tolerance } else { total / sum >= 1.0 };
             (fits && count >= 2).then_some(count)
         };
         match stands_out {
@@ -118,7 +132,6 @@ fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {
     Amount::parse(cell, mark)?.plain(None).parse().ok()
 }
 
-#[inline]
 fn bare(label: &[u8]) -> &[u8] {
     let label = label.trim_ascii();
     label.strip_suffix(b":").map_or(label, <[u8]>::trim_ascii)

@@ -14,6 +14,8 @@ const CURRENCY_WORDS: [&str; 23] = [
     "USD", "EUR", "GBP", "JPY", "CNY", "CHF", "CAD", "AUD", "NZD", "HKD", "SGD", "INR", "BRL", "MXN", "SEK",
     "NOK", "DKK", "PLN", "CZK", "ZAR", "kr", "zł", "Kč",
 ];
+/// Whether a credit or a debit is the negative one depends on the account, so these are recognised only to be refused.
+pub const LEDGER_SIDES: [&str; 4] = ["CR", "DR", "Cr", "Dr"];
 const MINUS_SIGNS: [char; 3] = ['-', '\u{2212}', '\u{2013}'];
 /// Besides the point or comma that is not the decimal separator.
 const THOUSANDS_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
@@ -46,7 +48,10 @@ impl Amount {
         // The sign may be inside the unit or outside it, as in `$(5)` and `-$5`.
         let is_digit = |it: char| it.is_ascii_digit();
         while !(rest.starts_with(is_digit) && rest.ends_with(is_digit)) {
-            if let Some(found) = split_sign(rest).filter(|_| sign.is_empty()) {
+            if let Some(whole) = rest.strip_suffix(if mark == DecimalMark::Point { ".-" } else { ",-" }) {
+                // The dash of `12,-` stands for no cents.
+                rest = whole;
+            } else if let Some(found) = split_sign(rest).filter(|_| sign.is_empty()) {
                 (sign, rest) = found;
             } else if let Some(found) = split_unit(rest).filter(|_| unit.is_empty()) {
                 (unit, rest) = found;
@@ -106,7 +111,13 @@ fn split_unit(text: &str) -> Option<(&'static str, &str)> {
         |unit: &'static str| Some((unit, text.strip_prefix(unit).or_else(|| text.strip_suffix(unit))?));
     (text.strip_suffix(PERCENT).map(|rest| (PERCENT, rest)))
         .or_else(|| CURRENCY_SIGNS.into_iter().find_map(split))
-        .or_else(|| CURRENCY_WORDS.into_iter().find_map(split).filter(|(_, rest)| rest.trim() != *rest))
+        .or_else(|| {
+            CURRENCY_WORDS
+                .into_iter()
+                .chain(LEDGER_SIDES)
+                .find_map(split)
+                .filter(|(_, rest)| rest.trim() != *rest)
+        })
 }
 
 /// The digits of a whole number. Any groups must be of three, or of two before the last as in India.

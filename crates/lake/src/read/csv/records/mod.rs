@@ -63,6 +63,7 @@ impl<'a> Rows<'a> {
         str::from_utf8(&self.text[self.bounds[at]..self.bounds[at + 1]]).unwrap_or_default().trim()
     }
 
+    #[inline]
     pub fn last_cells(self) -> impl Iterator<Item = &'a [u8]> {
         self.bounds[self.bounds.len() - 1 - self.fields..].windows(2).map(move |it| &self.text[it[0]..it[1]])
     }
