@@ -231,6 +231,9 @@ fn outgrows_float(number: &str, nearest: f32) -> bool {
 
 /// Arrow drops a time's tenth place and those after it.
 fn is_finer_than_nanoseconds(time: &str) -> bool {
+    if time.len() <= "2026-04-01T083000.123456789".len() {
+        return false;
+    }
     let places = time.split_once('.').map_or("", |(_, places)| places);
     places.bytes().take_while(u8::is_ascii_digit).skip(9).any(|digit| digit != b'0')
 }
@@ -278,8 +281,12 @@ fn boolean(value: &str) -> Option<bool> {
 
 /// Arrow would ignore whatever follows the day.
 pub fn date(value: &str) -> Option<i32> {
+    let dashes = value.bytes().filter(|&byte| byte == b'-').count();
     let is_plain = value.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-')
-        && matches!((value.split('-').count(), value.rsplit('-').next()?.len()), (3, 1 | 2) | (1, 8));
+        && matches!(
+            (dashes, value.bytes().rev().take_while(u8::is_ascii_digit).count()),
+            (2, 1 | 2) | (0, 8)
+        );
     Date32Type::parse(value).filter(|_| is_plain && value.len() <= "2026-04-01".len())
 }
 

@@ -61,7 +61,8 @@ const fn pair(first: u8, second: u8) -> usize {
 #[inline]
 pub fn is_labelled(rows: Rows) -> bool {
     let cells = rows.last_cells().take(rows.fields - 1).enumerate();
-    cells.take(LABEL_FIELDS).any(|(field, cell)| match (cell, cell) {
+    let label_fields = if rows.starts_with_new_number() { 1 } else { LABEL_FIELDS };
+    cells.take(label_fields).any(|(field, cell)| match (cell, cell) {
         (&[a, b, ..], &[.., y, z]) => {
             let may_be_label =
                 EDGES[pair(a, b)].0 | EDGES[pair(y, z)].1 | (a == b' ') | (z == b' ') | (z == b':');

@@ -63,6 +63,16 @@ impl<'a> Rows<'a> {
         str::from_utf8(&self.text[self.bounds[at]..self.bounds[at + 1]]).unwrap_or_default().trim()
     }
 
+    /// Whether the last row's first field ends in a digit that the one above does not, as a running id does.
+    #[inline]
+    pub fn starts_with_new_number(self) -> bool {
+        let last_byte = |rows_back: usize| {
+            let at = self.bounds.len().checked_sub(1 + rows_back * self.fields)?;
+            self.text[self.bounds[at]..self.bounds[at + 1]].last()
+        };
+        matches!((last_byte(1), last_byte(2)), (Some(own @ b'0'..=b'9'), Some(above)) if own != above)
+    }
+
     #[inline]
     pub fn last_cells(self) -> impl Iterator<Item = &'a [u8]> {
         self.bounds[self.bounds.len() - 1 - self.fields..].windows(2).map(move |it| &self.text[it[0]..it[1]])
