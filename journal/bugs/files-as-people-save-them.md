@@ -30,7 +30,8 @@ reads a file as the command would. A value is parsed in its plain spelling first
 The survey takes about 10 to 30 ms more for a file. The first version read the narrow file about 40% slower, because it compared each row's first field with every word for a
 total, on the thread that cuts rows. A table of the words' first and last two bytes rules most rows out, and a row with no quoted field is no longer searched for quotes. The two were measured only together.
 Comparing each row with the one above, to find subtotals, took about 14% more CPU than before on the narrow file, so that waits for a likely label too. Indexing a column's bounds
-by row, which was expected to be faster than stepping through them, took about 45% more, and was taken back.
+by row, which was expected to be faster than stepping through them, took about 45% more, and was taken back. A second series gave 956 against 1056 ms, and 671 against 716 ms.
+Three later savings have not been measured: only one field is looked at in a row that starts with a running id, and two checks of dates and times are shorter.
 
 **What cannot be told.** A subtotal with no label, or with one beyond the fourth field, is noticed only as the last row. Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
 `950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
