@@ -60,8 +60,10 @@ def test_N03_a_setting_that_cannot_be_honoured_is_refused(cluster, way):
         ("session_authorization", "reader"),
         ("timezone", "America/Chicago"),
         ("timezone", "Europe/London"),
-        ("default_transaction_isolation", "repeatable read"),
-        ("transaction_isolation", "serializable"),
+        ("default_transaction_isolation", "snapshot"),
+        ("transaction_isolation", "snapshot"),
+        ("transaction_timeout", "5s"),
+        ("timezone", "GMT+00:30"),
         ("client_encoding", "LATIN1"),
         ("datestyle", "SQL, DMY"),
         ("standard_conforming_strings", "off"),
@@ -79,6 +81,11 @@ def test_N03_what_drivers_set_by_themselves_is_accepted(cluster, way):
     for name, value in [
         ("search_path", '"$user", public'),
         ("TimeZone", "Etc/UTC"),
+        ("TimeZone", "GMT+00:00"),
+        ("TimeZone", "Z"),
+        ("bytea_output", "hex"),
+        ("enable_seqscan", "off"),
+        ("transaction_timeout", "0"),
         ("DateStyle", "ISO, MDY"),
         ("client_encoding", "utf-8"),
         ("default_transaction_isolation", "READ COMMITTED"),
@@ -128,7 +135,6 @@ def test_N03_each_other_spelling_is_refused_too(cluster, db, monkeypatch):
         "SET TIME ZONE -6",
         "SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE",
         "SET TRANSACTION SNAPSHOT '1-1'",
-        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
         "SELECT set_config('default_transaction_read_only', 'on', false) FROM events",
     ]:
         with pytest.raises(errors.FeatureNotSupported):
@@ -139,8 +145,8 @@ def test_N03_each_other_spelling_is_refused_too(cluster, db, monkeypatch):
 
 
 def test_N03_a_script_does_not_run_on_outside_a_transaction_that_was_refused(cluster, db):
-    with pytest.raises(errors.FeatureNotSupported, match="READ COMMITTED"):
-        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+    with pytest.raises(errors.DataException, match="read committed"):
+        db.execute("BEGIN ISOLATION LEVEL CURSOR STABILITY, READ ONLY")
     with pytest.raises(errors.InFailedSqlTransaction):
         db.execute("DELETE FROM events")
     db.execute("ROLLBACK")

@@ -45,7 +45,7 @@ pub struct Receipt {
 }
 
 /// Tells a version from one that gets the same number after the catalog has lost its last entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// Of the last coordinator's start.
     start: u64,

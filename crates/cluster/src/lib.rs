@@ -28,7 +28,7 @@ pub use exact::{ExactLimits, Room, execute_here, trusted_rules};
 pub use load::{Import, LoadRequest, Loaded, OUTSIDE_RANGE, Publish, Replacing, Rows};
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
-pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, State, Unread, Update};
+pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, SnapshotId, State, Unread, Update};
 pub use upkeep::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, UpkeepOptions, UpkeepStatus, ViewsToRestore,
 };

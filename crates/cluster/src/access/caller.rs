@@ -9,6 +9,8 @@ use ballpark_catalog::{Access, GROUP, PUBLIC, QUERY_HISTORY, Setting, Snapshot, 
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::SnapshotId;
+
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -33,11 +35,21 @@ pub struct Caller {
     /// The limit that the caller's connection has set itself. It cannot lift the one that an admin has set.
     #[serde(skip)]
     pub statement_timeout: Option<Duration>,
+    /// What the caller's statements read in place of the newest snapshot, in a transaction that changes nothing.
+    #[serde(skip)]
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Caller {
     pub fn new(name: &str, role: Role) -> Self {
-        Self { name: name.into(), role, groups: Vec::new(), needs_prefix: false, statement_timeout: None }
+        Self {
+            name: name.into(),
+            role,
+            groups: Vec::new(),
+            needs_prefix: false,
+            statement_timeout: None,
+            snapshot: None,
+        }
     }
 
     /// Whether what is given to `grantee` is given to this caller.

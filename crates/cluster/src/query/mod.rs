@@ -28,6 +28,7 @@ mod rounds;
 mod route;
 mod run;
 mod sharing;
+mod snapshots;
 mod statement;
 mod steer;
 mod throttle;
@@ -66,6 +67,7 @@ use self::ripple::Ended;
 use self::run::Run;
 pub(crate) use self::run::until;
 use self::sharing::SharedScans;
+pub use self::snapshots::SnapshotId;
 use self::statement::{Query, Reading};
 pub use self::unread::Unread;
 use self::update::Technique;
@@ -159,7 +161,7 @@ impl Coordinator {
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
         let (_ticket, admitted) = self.admit_query(caller, None)?;
-        let snapshot = self.newest_snapshot(false).await?;
+        let snapshot = self.snapshot_for(caller, false).await?;
         let plan = self.planning(
             &QueryRequest::new(sql),
             caller.sight_of(&snapshot, &snapshot),
@@ -218,7 +220,7 @@ impl Coordinator {
         let (snapshot, bookmark) = match resumed {
             Some(bookmark) => (self.snapshot_of(&bookmark).await?, bookmark),
             None => {
-                let snapshot = self.newest_snapshot(request.may_leave).await?;
+                let snapshot = self.snapshot_for(caller, request.may_leave).await?;
                 let mut bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
                 bookmark.fingerprint = self.catalog.fingerprint(snapshot.version);
                 (snapshot, bookmark)
@@ -344,26 +346,5 @@ impl Coordinator {
             _ => return None,
         };
         Some(Query::Reads { reading, analyze: false })
-    }
-
-    async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
-        let snapshot = self.catalog.at(bookmark.snapshot).await?;
-        if !self.catalog.fingerprint(snapshot.version).matches(bookmark.fingerprint) {
-            let message =
-                format!("snapshot {} was lost with the catalog; run the query again", snapshot.version);
-            return Err(Error::user("snapshot_gone", message));
-        }
-        let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
-        Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
-    }
-
-    async fn newest_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
-        let asked = Instant::now();
-        let snapshot = self.snapshot_to_read(may_leave).await?;
-        if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
-            return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
-        }
-        self.reserve_number(snapshot.version, asked).await;
-        Ok(snapshot)
     }
 }

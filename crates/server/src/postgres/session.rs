@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_cluster::{Caller, Cancellation, Unread};
+use ballpark_cluster::{Caller, Cancellation, SnapshotId, Unread};
 use ballpark_error::{Error, Result};
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
-use super::settings::{Assignment, Settings};
+use super::settings::{Assignment, Isolation, Modes, Settings};
 use super::transaction::Transaction;
 use super::{copy, pg_catalog};
 use crate::earshot::Earshot;
@@ -91,9 +91,9 @@ impl Session {
         self.settings.end_transaction();
     }
 
-    fn begin_transaction(&mut self, is_read_only: bool) {
+    fn begin_transaction(&mut self, modes: Modes) {
         self.transaction.is_begun = true;
-        self.settings.begin_transaction(is_read_only);
+        self.settings.begin_transaction(modes);
     }
 
     /// When a statement has failed. Fails if anything stays.
@@ -116,7 +116,11 @@ impl Session {
 
     fn caller(&self) -> Result<Caller> {
         let caller = self.gateway.authenticate(&self.token)?;
-        Ok(Caller { statement_timeout: self.settings.statement_timeout()?, ..caller })
+        Ok(Caller {
+            statement_timeout: self.settings.statement_timeout()?,
+            snapshot: self.transaction.snapshot,
+            ..caller
+        })
     }
 
     fn precision(&self, caller: &Caller) -> Result<Precision> {
@@ -153,17 +157,17 @@ impl Session {
         Ok(match Command::of(sql)? {
             // If a mode is refused, the transaction has begun and failed. A script's next statements must not run outside one.
             Command::Begin(modes) => {
-                self.begin_transaction(self.settings.is_read_only());
+                self.begin_transaction(self.settings.modes());
                 self.assign(&modes)?;
                 Reply::tag("BEGIN")
             }
             Command::End { commits, chains } => {
                 let commits = commits && !self.transaction.has_failed;
-                let (chains, is_read_only) = (chains && self.in_transaction(), self.settings.is_read_only());
+                let (chains, modes) = (chains && self.in_transaction(), self.settings.modes());
                 let outcome = if commits { Ok(()) } else { self.roll_back().await };
                 self.end_transaction();
                 if chains {
-                    self.begin_transaction(is_read_only);
+                    self.begin_transaction(modes);
                 }
                 outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
             }
@@ -186,7 +190,7 @@ impl Session {
                 Reply { notice: is_brief.then(|| notice.into()), ..Reply::tag("SET") }
             }
             Command::SetConfig { assignment, column } => {
-                self.settings_to_change().assign(&assignment)?;
+                self.assign(std::slice::from_ref(&assignment))?;
                 let value = self.value_of(&assignment.name, &caller)?.or(assignment.value);
                 Reply::rows(one_text(&column, &value.unwrap_or_default())?)
             }
@@ -227,6 +231,7 @@ impl Session {
                 let whole = match text::changes_tables(sql) {
                     true => self.change(sql, ends_batch, cancellation, caller).await?,
                     false => {
+                        let caller = Caller { snapshot: self.snapshot_to_read().await?, ..caller };
                         self.gateway
                             .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
                             .await?
@@ -247,6 +252,16 @@ impl Session {
         })
     }
 
+    /// `None` for the newest.
+    async fn snapshot_to_read(&mut self) -> Result<Option<SnapshotId>> {
+        let Self { gateway, settings, transaction, .. } = self;
+        if transaction.snapshot.is_none() && settings.isolation() != Isolation::ReadCommitted {
+            transaction.snapshot = Some(gateway.coordinator.newest_snapshot_id().await?);
+        }
+        transaction.has_queried = true;
+        Ok(transaction.snapshot)
+    }
+
     async fn change(
         &mut self,
         sql: &str,
@@ -262,6 +277,7 @@ impl Session {
             if settings.is_read_only() {
                 return Err(Error::user("read_only", "this transaction is READ ONLY"));
             }
+            transaction.require_isolated(settings.isolation(), ends_batch)?;
             let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
             transaction.require_allowed(&effect, ends_batch).map(|()| effect)
         };
@@ -270,6 +286,7 @@ impl Session {
             audit.entry.client = earshot.address();
             audit.refused(error);
         })?;
+        transaction.has_queried = true;
         *changer = Some(caller.clone());
         transaction.record((effect, &load_id), gateway, running).await.map(|(whole, _)| whole)
     }
@@ -286,7 +303,13 @@ impl Session {
     }
 
     fn assign(&mut self, assignments: &[Assignment]) -> Result<()> {
-        assignments.iter().try_for_each(|assignment| self.settings_to_change().assign(assignment))
+        let level = self.settings.isolation();
+        assignments.iter().try_for_each(|assignment| self.settings_to_change().assign(assignment))?;
+        if self.in_transaction() && self.transaction.has_queried && self.settings.isolation() != level {
+            let message = "set a transaction's isolation level before its first query";
+            return Err(Error::user("active_transaction", message));
+        }
+        Ok(())
     }
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {

@@ -17,24 +17,42 @@ use crate::precision::{Precision, SETTINGS, unknown_setting};
 pub const SERVER_VERSION: &str = "15.0";
 pub const READ_ONLY: &str = "transaction_read_only";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+const ISOLATION: &str = "transaction_isolation";
+const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const TIMEOUT: &str = "statement_timeout";
 /// Each savepoint keeps a copy of every value.
 const LONGEST_VALUE: usize = 100;
 
 /// Labels, and the tuning of parts that Ballpark does not have. No transaction holds a lock, so none waits for one, and
 /// an idle one is in nobody's way. Floats always have all their digits, and every commit is durable.
-const HARMLESS: [&str; 17] = [
+const HARMLESS: [&str; 33] = [
     "application_name",
+    "bytea_output",
     "client_min_messages",
     "constraints",
     "default_transaction_deferrable",
+    "effective_cache_size",
+    "enable_bitmapscan",
+    "enable_hashagg",
+    "enable_hashjoin",
+    "enable_indexscan",
+    "enable_mergejoin",
+    "enable_nestloop",
+    "enable_seqscan",
+    "enable_sort",
+    "escape_string_warning",
     "extra_float_digits",
     "geqo",
     "idle_in_transaction_session_timeout",
+    "idle_session_timeout",
     "jit",
     "lc_messages",
+    "lc_monetary",
     "lock_timeout",
     "max_parallel_workers_per_gather",
+    "plan_cache_mode",
+    "random_page_cost",
+    "row_security",
     "synchronous_commit",
     "tcp_keepalives_count",
     "tcp_keepalives_idle",
@@ -44,10 +62,9 @@ const HARMLESS: [&str; 17] = [
 ];
 
 /// The values that describe Ballpark, whatever has been set.
-const FIXED: [(&str, &str); 12] = [
+const FIXED: [(&str, &str); 10] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
-    ("default_transaction_isolation", "read committed"),
     ("extra_float_digits", "3"),
     ("intervalstyle", "postgres"),
     ("max_identifier_length", "63"),
@@ -56,7 +73,6 @@ const FIXED: [(&str, &str); 12] = [
     ("server_version", SERVER_VERSION),
     ("standard_conforming_strings", "on"),
     ("timezone", "UTC"),
-    ("transaction_isolation", "read committed"),
 ];
 
 /// The present values of PostgreSQL's own settings, by name.
@@ -74,6 +90,38 @@ impl Assignment {
     pub fn new(name: &str, value: Option<&str>, is_local: bool) -> Self {
         Self { name: name.to_lowercase(), value: value.map(String::from), is_local }
     }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Isolation {
+    /// As in PostgreSQL, READ UNCOMMITTED is READ COMMITTED.
+    fn named(name: &str) -> Option<Self> {
+        let name = name.to_lowercase().replace("uncommitted", "committed");
+        [Self::ReadCommitted, Self::RepeatableRead, Self::Serializable]
+            .into_iter()
+            .find(|it| it.name() == name)
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::ReadCommitted => "read committed",
+            Self::RepeatableRead => "repeatable read",
+            Self::Serializable => "serializable",
+        }
+    }
+}
+
+/// What a transaction takes from the session's defaults, or from the transaction that it is chained to.
+pub struct Modes {
+    is_read_only: bool,
+    isolation: Isolation,
 }
 
 /// The values of the settings that are honoured. Each of the three layers hides those before it.
@@ -106,7 +154,7 @@ impl Settings {
         for (name, value) in options.chain(others.map(|(name, value)| (name.clone(), value.as_str()))) {
             // No transaction has begun, so its mode can only be meant as the default.
             let name = name.to_lowercase();
-            let name = if name == READ_ONLY { DEFAULT_READ_ONLY.into() } else { name };
+            let name = if is_mode(&name) { format!("default_{name}") } else { name };
             if let Some(value) = Rule::of(&name)?.value_to_keep(&name, value)? {
                 settings.startup.insert(name, value);
             }
@@ -121,24 +169,33 @@ impl Settings {
             return Ok(());
         }
         self.local.remove(name);
-        let layer = if *is_local || name == READ_ONLY { &mut self.local } else { &mut self.session };
+        let layer = if *is_local || is_mode(name) { &mut self.local } else { &mut self.session };
         layer.insert(name.clone(), value);
         Ok(())
     }
 
-    /// The transaction keeps its mode.
+    /// The transaction keeps its modes.
     pub fn reset_all(&mut self) {
         self.session.clear();
-        self.local.retain(|name, _| name == READ_ONLY);
+        self.local.retain(|name, _| is_mode(name));
     }
 
-    /// The mode then holds for the whole transaction, even if the default is changed in it.
-    pub fn begin_transaction(&mut self, is_read_only: bool) {
+    /// The modes then hold for the whole transaction, even if the defaults are changed in it.
+    pub fn begin_transaction(&mut self, Modes { is_read_only, isolation }: Modes) {
+        self.local.insert(ISOLATION.into(), Some(isolation.name().into()));
         self.local.insert(READ_ONLY.into(), Some(on_or_off(is_read_only)));
     }
 
     pub fn end_transaction(&mut self) {
         self.local.clear();
+    }
+
+    pub fn modes(&self) -> Modes {
+        Modes { is_read_only: self.is_read_only(), isolation: self.isolation() }
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.get(ISOLATION).or(self.get(DEFAULT_ISOLATION)).and_then(Isolation::named).unwrap_or_default()
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -160,6 +217,11 @@ impl Settings {
         let mut shown = Shown::from(FIXED.map(|(name, value)| (name, value.into())));
         shown.insert(READ_ONLY, on_or_off(self.is_read_only()));
         shown.insert(DEFAULT_READ_ONLY, self.get(DEFAULT_READ_ONLY).unwrap_or("off").into());
+        shown.insert(ISOLATION, self.isolation().name().into());
+        shown.insert(
+            DEFAULT_ISOLATION,
+            self.get(DEFAULT_ISOLATION).unwrap_or(Isolation::default().name()).into(),
+        );
         shown.insert(TIMEOUT, self.get(TIMEOUT).unwrap_or("0").into());
         shown
     }
@@ -175,6 +237,7 @@ enum Rule {
     /// One of Ballpark's own, without its prefix.
     Precision(&'static str),
     ReadOnly,
+    Isolation,
     Timeout,
     /// Only a value that describes what Ballpark does anyway is accepted.
     Fixed {
@@ -190,6 +253,7 @@ impl Rule {
         let fixed = |accepts: fn(&str) -> bool, advice| Self::Fixed { accepts, advice };
         Ok(match name {
             READ_ONLY | DEFAULT_READ_ONLY => Self::ReadOnly,
+            ISOLATION | DEFAULT_ISOLATION => Self::Isolation,
             TIMEOUT => Self::Timeout,
             "client_encoding" => fixed(needs_no_conversion, "all text is UTF-8; set it to UTF8"),
             "datestyle" => fixed(is_iso, "dates are written as ISO 8601; for another form, use strftime"),
@@ -204,13 +268,10 @@ impl Rule {
                 "a backslash is an ordinary character; leave it on",
             ),
             "timezone" => fixed(
-                |zone| zone == "0" || Zone::named(zone).is_ok_and(|zone| zone.is_utc()),
+                is_utc,
                 "every session is in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'",
             ),
-            "transaction_isolation" | "default_transaction_isolation" => fixed(
-                |level| ["read committed", "read uncommitted"].contains(&level.to_lowercase().as_str()),
-                "each statement reads its own snapshot; ask for READ COMMITTED",
-            ),
+            "transaction_timeout" => fixed(|limit| timeout(limit) == Ok(None), "use statement_timeout"),
             _ if HARMLESS.contains(&name) => Self::Harmless,
             _ if name.contains("ballpark") => {
                 let own = SETTINGS.into_iter().find(|own| name.strip_prefix("ballpark.") == Some(own));
@@ -236,12 +297,24 @@ impl Rule {
             }
             Self::Precision(own) => Precision::default().with(own, value).map(|_| Some(value.into())),
             Self::Timeout => timeout(value).map(|_| Some(value.into())),
+            Self::Isolation => match Isolation::named(value) {
+                Some(level) => Ok(Some(level.name().into())),
+                None => Err(Error::user(
+                    "bad_value",
+                    format!("{name} is read committed, repeatable read or serializable"),
+                )),
+            },
             Self::ReadOnly => match boolean(value) {
                 Some(is_on) => Ok(Some(on_or_off(is_on))),
                 None => Err(Error::user("bad_value", format!("{name} is on or off"))),
             },
         }
     }
+}
+
+/// Whether a setting is one of a transaction's [`Modes`].
+fn is_mode(name: &str) -> bool {
+    [READ_ONLY, ISOLATION].contains(&name)
 }
 
 /// Splits at spaces. A backslash escapes the character after it.
@@ -280,6 +353,14 @@ fn timeout(value: &str) -> Result<Option<Duration>> {
     Ok(seconds.is_finite().then(|| Duration::from_secs_f64(seconds)))
 }
 
+/// Drivers spell an offset of zero in many ways, such as `0`, `+00:00`, `GMT+00:00` and `Z`.
+fn is_utc(zone: &str) -> bool {
+    let zone = zone.to_lowercase();
+    let offset = zone.strip_prefix("utc").or(zone.strip_prefix("gmt")).unwrap_or(&zone);
+    let is_zero = offset.contains('0') && offset.chars().all(|it| "+-0:".contains(it));
+    is_zero || zone == "z" || Zone::named(&zone).is_ok_and(|zone| zone.is_utc())
+}
+
 /// SQL_ASCII asks for the server's bytes as they are. psql does so in the C locale.
 fn needs_no_conversion(encoding: &str) -> bool {
     let name = encoding.replace(|it: char| !it.is_ascii_alphanumeric(), "").to_lowercase();
@@ -288,7 +369,10 @@ fn needs_no_conversion(encoding: &str) -> bool {
 
 /// The order of day and month does not matter, since SQL takes only dates that begin with their year.
 fn is_iso(style: &str) -> bool {
-    style.to_lowercase().split(',').all(|part| ["iso", "ymd", "mdy", "dmy"].contains(&part.trim()))
+    style
+        .to_lowercase()
+        .split(',')
+        .all(|part| ["iso", "ymd", "mdy", "dmy", "us", "european"].contains(&part.trim()))
 }
 
 /// PostgreSQL too passes over the schemas of a path that do not exist.

@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 
 use ballpark_catalog::{Change, OwnTable};
-use ballpark_cluster::Caller;
+use ballpark_cluster::{Caller, SnapshotId};
 use ballpark_error::{Error, Kind, Result};
 use ballpark_plan::{Statement, Write};
 
-use super::settings::Settings;
+use super::settings::{Isolation, Settings};
 use crate::gateway::Gateway;
 
 /// Some drivers set one before each statement, and release none. The oldest are forgotten.
@@ -25,6 +25,10 @@ pub struct Transaction {
     pub is_begun: bool,
     /// Whether a statement has failed since that BEGIN. A COMMIT then rolls back.
     pub has_failed: bool,
+    /// Whether it has read or changed a table. Its isolation level is then settled.
+    pub has_queried: bool,
+    /// What it reads, above READ COMMITTED, from its first query on.
+    pub snapshot: Option<SnapshotId>,
     has_savepoint: bool,
     /// Each has a name, and the settings as they were. Nothing else is changed after one.
     savepoints: VecDeque<(String, Settings)>,
@@ -134,6 +138,20 @@ impl Transaction {
         self.added
             .iter()
             .any(|added| matches!(added, Added::Table(own) if own.name() == table && history.has_only(own)))
+    }
+
+    /// A change reads the newest snapshot, and is missing from the one that its transaction reads. That breaks no promise of
+    /// REPEATABLE READ if it is the only statement. SERIALIZABLE would also need the rows that it reads to stay as they are.
+    pub fn require_isolated(&self, level: Isolation, ends_batch: bool) -> Result<()> {
+        let is_alone = ends_batch && !self.is_begun && !self.has_queried;
+        match level {
+            Isolation::ReadCommitted if self.snapshot.is_none() => Ok(()),
+            Isolation::RepeatableRead if is_alone => Ok(()),
+            _ => Err(Error::user(
+                "unsupported",
+                "a REPEATABLE READ or SERIALIZABLE transaction can only read; make this change in READ COMMITTED",
+            )),
+        }
     }
 
     /// After BEGIN, a transaction may stay open for hours, which is longer than rows can be taken back for.

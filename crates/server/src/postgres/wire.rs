@@ -268,6 +268,8 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "no_transaction") => "25P01",
         (_, "failed_transaction") => "25P02",
         (_, "unknown_savepoint") => "3B001",
+        (_, "active_transaction") => "25001",
+        (_, "snapshot_gone") => "40001",
         (_, "table_exists") => "42P07",
         (_, "overflow") => "22003",
         (_, "division_by_zero") => "22012",

@@ -1,0 +1,65 @@
+//! Which snapshot a statement reads: the newest, its transaction's, or the one that it had before it was resumed.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use ballpark_catalog::{Fingerprint, Snapshot};
+use ballpark_error::{Error, Result};
+
+use super::resume::Bookmark;
+use crate::{Caller, Coordinator, Role};
+
+/// Names a snapshot without keeping it, so a client that idles in a transaction holds up no sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotId {
+    version: u64,
+    fingerprint: Fingerprint,
+}
+
+impl Coordinator {
+    pub async fn newest_snapshot_id(&self) -> Result<SnapshotId> {
+        let version = self.newest_snapshot(false).await?.version;
+        Ok(SnapshotId { version, fingerprint: self.catalog.fingerprint(version) })
+    }
+
+    pub(super) async fn snapshot_for(&self, caller: &Caller, may_leave: bool) -> Result<Arc<Snapshot>> {
+        let newest = self.newest_snapshot(may_leave).await?;
+        let Some(id) = caller.snapshot else { return Ok(newest) };
+        let snapshot = self.snapshot_at(id).await?;
+        // The old grants would outlast a REVOKE, and the new ones would open rows that were deleted before a GRANT.
+        let [old, new] = [&snapshot, &newest].map(|it| (&it.access.default_readers, &it.access.readers));
+        if caller.role != Role::Admin && old != new {
+            let message =
+                "grants have changed since this transaction's first query; run the transaction again";
+            return Err(Error::user("snapshot_gone", message));
+        }
+        Ok(snapshot)
+    }
+
+    pub(super) async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
+        let id = SnapshotId { version: bookmark.snapshot, fingerprint: bookmark.fingerprint };
+        let snapshot = self.snapshot_at(id).await?;
+        let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
+        Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
+    }
+
+    async fn snapshot_at(&self, SnapshotId { version, fingerprint }: SnapshotId) -> Result<Arc<Snapshot>> {
+        let snapshot = self.catalog.at(version).await?;
+        if !self.catalog.fingerprint(snapshot.version).matches(fingerprint) {
+            let message =
+                format!("snapshot {} was lost with the catalog; run the query again", snapshot.version);
+            return Err(Error::user("snapshot_gone", message));
+        }
+        Ok(snapshot)
+    }
+
+    pub(super) async fn newest_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+        let asked = Instant::now();
+        let snapshot = self.snapshot_to_read(may_leave).await?;
+        if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
+            return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
+        }
+        self.reserve_number(snapshot.version, asked).await;
+        Ok(snapshot)
+    }
+}
