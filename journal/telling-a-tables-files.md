@@ -30,7 +30,8 @@ Requests signed for AWS and credentials that a catalog hands out were not built.
 | Field ids alone | DuckDB can write them in plain files, and an export of a table may keep them. So they count only with a table writer's kind of name. |
 | What the file shows, and a log at a fixed name in a folder above it | Chosen. It asks nothing about any other folder. |
 
-A copy of a table's file, which loaded before, needs `--format parquet`. Nothing tells it from the original.
+A copy of a table's file, which loaded before, needs `--format parquet`. Nothing tells it from the original. A link is judged by its target's name:
+judged by its own, a folder of numbered links to PyIceberg's files loaded deleted rows.
 
 If the store refuses both to list a log and to read its usual files, nothing is known. Refusing every such load would stop each user whose rights end at
 their team's prefix, since the folders above that are closed too. So the doubt counts only for Parquet with a UUID in its name, and only at the

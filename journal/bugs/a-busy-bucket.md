@@ -5,7 +5,7 @@ retries equalled its timeout, so a request that hung was never repeated.
 
 Raising the client's two limits was the first option. But it has one count for all failures, so a mistyped endpoint, or a machine with no credentials, would wait
 minutes for its error. Nor does it repeat a listing that stalls after its headers. So the HTTP layer under it waits out busy and silent stores for two minutes, for reads
-and writes alike, and failed connections keep their few seconds.
+and writes alike, and failed connections keep their few seconds. S3 reports an upload that hung as a `400` with the code `RequestTimeout`, so that is repeated too.
 
 **A large export** still failed under 100 s of throttling, though loads by the command and by the workers outlasted that. While the command waited for the store it read
 nothing, and after 30 s the coordinator dropped it. Writing every export to a temporary file first would need room that exports have not needed. So only

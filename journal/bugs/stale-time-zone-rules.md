@@ -19,3 +19,5 @@ chrono-tz cannot leave the build, since DataFusion and delta_kernel turn it on. 
 - A cast to `TIMESTAMP` refused a zone's name only after a time with colons, so `120000 America/Vancouver` got through. It is refused too.
 
 A local time that a zone skips or repeats is still refused, as Arrow did. PostgreSQL and DuckDB pick one of the two instants.
+
+A zoned timestamp inside a Parquet list or map also reached Arrow's rules, when it was written as JSON: noon in Vancouver was stored as `11:00:00-08:00`. It is written in UTC.

@@ -14,7 +14,8 @@ import pyarrow.parquet as pq
 import pytest
 from mock_store import mock_bucket, s3_error
 from pyroaring import BitMap64
-from test_lake_tables import SOME_UUID, delta_commit
+from test_lake import iceberg
+from test_lake_tables import SOME_UUID, delta_commit, overwritten
 from werkzeug.wrappers import Response
 
 # A request that hangs is given up after this long, in place of 30 s.
@@ -112,6 +113,14 @@ def test_an_export_outlasts_a_fault_of_its_store(cluster, bucket, fault):
     assert fault.seen["POST", ("uploadId",), False] > 1
 
 
+def test_an_upload_that_the_store_has_given_up_on_is_sent_again(cluster, bucket):
+    replies = [s3_error(400, "RequestTimeout")]
+    bucket.fault = lambda request: replies and request.get_data() and replies.pop()
+    cluster.run("export", "SELECT 7 AS n", "s3://lake/again.parquet")
+    assert not replies
+    assert pq.read_table(io.BytesIO(bucket.get("again.parquet"))).to_pylist() == [{"n": 7}]
+
+
 def test_a_large_export_outlasts_more_throttling_than_its_coordinator_would_wait_for(cluster, bucket):
     """A coordinator drops a client that reads nothing for 30 s. The export overfills all the buffers on its way."""
     cluster.load("large", "SELECT (hash(i) >> 1)::BIGINT AS n FROM range(18000000) r(i)")
@@ -175,6 +184,26 @@ def test_a_file_named_as_sparks_is_refused_if_its_log_may_not_be_sought(cluster,
     assert done.returncode == 0 if is_loaded else "refuses to say" in done.stderr
     cluster.run("load", "sparks", f"s3://lake/{key}", "--format", "parquet", "--replace")
     assert cluster.sql("SELECT * FROM sparks") == [[7, 1]]
+
+
+@pytest.mark.parametrize("folder", READERS)
+def test_N18_a_tables_files_and_its_folder_with_no_hint_are_refused_in_a_bucket(cluster, bucket, tmp_path, folder):
+    overwritten(iceberg(tmp_path), **{"write.data.path": f"file://{tmp_path}/elsewhere"})
+    for file in [*tmp_path.glob("n/t/metadata/*"), *tmp_path.glob("elsewhere/*")]:
+        bucket.put(f"{folder}/{file.relative_to(tmp_path)}", file.read_bytes())
+    for source, words in [("elsewhere", "a file of an Iceberg table"), ("n/t", "no version hint")]:
+        assert words in cluster.run("load", "guessed", f"s3://lake/{folder}/{source}", check=False).stderr
+    assert "guessed" not in str(cluster.sql("SHOW TABLES"))
+
+
+def test_a_plain_file_that_is_named_like_icebergs_loads_with_no_neighbour_listed(cluster, bucket):
+    key, listed = f"out/00000-0-{SOME_UUID}.parquet", []
+    bucket.put(key, parquet_bytes(pa.table({"n": [7]})))
+    bucket.put("logs/0", b"x")
+    bucket.fault = lambda request: listed.append(request.args.get("prefix", ""))
+    cluster.run("load", "namesake", f"s3://lake/{key}")
+    assert cluster.sql("SELECT n FROM namesake") == [[7]]
+    assert listed and not [prefix for prefix in listed if prefix.startswith("logs")]
 
 
 def test_a_backup_to_a_bucket_is_not_left_in_a_local_folder(cluster, tmp_path):

@@ -255,6 +255,14 @@ def test_N18_an_iceberg_tables_files_are_refused_wherever_they_and_its_metadata_
     assert loaded(cluster, tmp_path / data / "*.parquet", "--format", "parquet") == [[1], [7]]
 
 
+def test_N18_a_tables_file_is_refused_through_a_link_of_another_name(cluster, tmp_path):
+    overwritten(iceberg(tmp_path), **{"write.data.path": f"file://{tmp_path}/elsewhere"})
+    (links := tmp_path / "links").mkdir()
+    for n, file in enumerate(tmp_path.glob("elsewhere/*.parquet")):
+        (links / f"{n}.parquet").symlink_to(file)
+    assert "an Iceberg table" in refusal(cluster, links)
+
+
 WITH_IDS = NEW.cast(pa.schema([with_id("n")]))
 WITH_COMMIT_TIME = NEW.rename_columns(["_hoodie_commit_time"])
 
@@ -311,8 +319,8 @@ def test_plain_files_load_beside_a_folder_that_is_only_called_metadata(cluster, 
     ],
 )
 def test_U10_the_keys_of_a_map_need_not_be_texts(cluster, tmp_path, value, wanted):
-    cluster.duckdb.execute(f"COPY (SELECT {value} AS m FROM range(2)) TO '{tmp_path}/a.parquet'")
-    assert [json.loads(text) for [text] in loaded(cluster, tmp_path / "a.parquet")] == [wanted] * 2
+    cluster.duckdb.execute(f"COPY (SELECT range, {value} AS m FROM range(2)) TO '{tmp_path}/a.parquet'")
+    assert [json.loads(text) for [_, text] in loaded(cluster, tmp_path / "a.parquet")] == [wanted] * 2
 
 
 def test_U11_a_folder_named_null_is_read_as_that_word_is_in_csv(cluster, tmp_path):

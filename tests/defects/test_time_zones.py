@@ -1,5 +1,9 @@
 """Local times follow the rules that are in force, in SQL and in the loader, and a query has one `now()`."""
 
+import subprocess
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 PICKUPS = """
@@ -66,6 +70,32 @@ def test_U01_the_loader_has_the_same_rules(cluster, tmp_path, kind, text):
     (file := tmp_path / f"sent.{kind}").write_text(text)
     cluster.run("load", f"from_{kind}", file)
     assert cluster.sql(f"SELECT hour(sent), sent = TIMESTAMPTZ '{NOON}' FROM from_{kind}") == [[19, True]]
+
+
+def test_U01_a_zoned_time_in_a_list_is_stored_in_utc(cluster, tmp_path):
+    times = pa.array([[1797361200_000, None]], pa.list_(pa.timestamp("ms", "America/Vancouver")))
+    pq.write_table(pa.table({"times": times}), tmp_path / "a.parquet")
+    cluster.run("load", "listed", tmp_path / "a.parquet")
+    assert cluster.sql("SELECT times FROM listed") == [['["2026-12-15T19:00:00Z",null]']]
+
+
+READ_INSTANT = """
+public class Read {
+    public static void main(String[] words) throws Exception {
+        var connection = java.sql.DriverManager.getConnection(words[0], "any", words[1]);
+        var rows = connection.createStatement().executeQuery("SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00'");
+        rows.next();
+        System.out.print(rows.getTimestamp(1).toInstant());
+    }
+}"""
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_jdbc_outside_utc_reads_an_instant_as_that_instant(cluster, tmp_path):
+    (program := tmp_path / "Read.java").write_text(READ_INSTANT)
+    java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
+    url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
+    assert subprocess.check_output([*java, url, cluster.token], text=True) == "2026-01-01T12:00:00Z"
 
 
 def test_U02_a_zone_may_come_from_a_column(cluster):

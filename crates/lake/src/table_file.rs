@@ -8,6 +8,7 @@ use uuid::fmt::Hyphenated;
 
 use crate::bad_file;
 use crate::name_mapping::id_of;
+use crate::store::is_remote;
 
 pub const READ_PLAINLY: &str = "give --format parquet to take the files as they are";
 
@@ -37,6 +38,9 @@ impl TableFormat {
 pub fn require_plain(place: &str, footer: &FileMetaData, fields: &Fields) -> Result<()> {
     let has_key =
         |start: &str| footer.key_value_metadata().into_iter().flatten().any(|it| it.key.starts_with(start));
+    // A link may have another name than the one that the file's writer gave it.
+    let target = (!is_remote(place)).then(|| std::fs::canonicalize(place).ok()).flatten();
+    let place = target.as_ref().and_then(|target| target.to_str()).unwrap_or(place);
     // A plain export of a table keeps its field ids or its columns, so those count only in a file that is named as a
     // table's writer would name it. Spark's plain files have a UUID too, but are called `part-`.
     let name = place.rsplit('/').next().unwrap_or_default();

@@ -268,11 +268,15 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// Arrow would write NaN and infinity as null. Here they are strings, which cast back. For a date or a time that it
 /// cannot write it would write its error, so such a one is refused. A UUID is written as in a column of its own.
-/// Arrow refuses a map whose keys are not texts, and here they are written as texts.
+/// Arrow refuses a map whose keys are not texts, and here they are written as texts. A time in a named zone is written
+/// in UTC, since Arrow would take its local time from stale rules.
 #[derive(Debug)]
 struct Items;
 
 struct FloatEncoder(ArrayRef);
+
+/// Of texts that need no escapes.
+struct TextEncoder(ArrayRef);
 
 struct UuidEncoder<'a>(&'a FixedSizeBinaryArray);
 
@@ -292,6 +296,13 @@ impl EncoderFactory for Items {
         if values.data_type().is_temporal() {
             let formatter = ArrayFormatter::try_new(values, &FormatOptions::new())?;
             (0..values.len()).try_for_each(|row| formatter.value(row).write(&mut String::new()))?;
+        }
+        if let DataType::Timestamp(unit, Some(zone)) = values.data_type()
+            && !zone.starts_with(['+', '-'])
+        {
+            let in_utc = cast(values, &DataType::Timestamp(*unit, Some("+00:00".into())))?;
+            let encoder = Box::new(TextEncoder(cast(&in_utc, &DataType::Utf8View)?));
+            return Ok(Some(NullableEncoder::new(encoder, values.nulls().cloned())));
         }
         if let Some(map) = values.as_map_opt().filter(|map| !map.key_type().is_string()) {
             let encoder = Box::new(MapEncoder {
@@ -316,6 +327,12 @@ impl Encoder for FloatEncoder {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
         let value = self.0.as_primitive::<Float64Type>().value(row);
         out.extend(if value.is_finite() { format!("{value:?}") } else { format!("\"{value}\"") }.bytes());
+    }
+}
+
+impl Encoder for TextEncoder {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend(format!("\"{}\"", self.0.as_string_view().value(row)).bytes());
     }
 }
 

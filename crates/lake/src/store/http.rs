@@ -91,11 +91,17 @@ impl Service {
         if is_download && reply.headers().contains_key(ETAG) {
             return Ok(reply);
         }
-        let (head, body) = reply.into_parts();
+        let (mut head, body) = reply.into_parts();
         let body = body.bytes().await.map_err(|error| match error.kind() {
             HttpErrorKind::Timeout => error,
             _ => HttpError::new(HttpErrorKind::Interrupted, error),
         })?;
+        // S3 gives the status of a bad request to an upload that has hung.
+        if head.status == StatusCode::BAD_REQUEST
+            && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>")
+        {
+            head.status = StatusCode::REQUEST_TIMEOUT;
+        }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
