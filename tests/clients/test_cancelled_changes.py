@@ -99,7 +99,10 @@ def test_ctrl_c_on_a_terminal(cluster, change, tmp_path):
 
 def test_ctrl_c_in_python(cluster, change):
     program = f"""
+import signal
 import ballpark
+# A job that a shell has put in the background inherits an ignored SIGINT.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 try:
     ballpark.Client().query({change.sql!r}).exact()
 except ballpark.Interrupted as interrupt:

@@ -884,7 +884,7 @@ def test_L32_so_can_one_with_such_texts_in_lists_and_maps(up, tmp_path):
     table = pa.table({"terms": pa.ListArray.from_arrays(offsets, terms), "tags": pa.MapArray.from_arrays(offsets, ["k"] * rows, ["v"] * rows)})
     pq.write_table(table, tmp_path / "a.parquet", store_schema=False)
     cluster.run("load", "t", tmp_path / "a.parquet")
-    assert cluster.sql("SELECT COUNT(*), MAX(tags) FROM t") == [[rows, '{"k":"v"}']]
+    assert cluster.sql("SELECT COUNT(*), MAX(CAST(tags AS VARCHAR)) FROM t") == [[rows, '{"k":"v"}']]
 
 
 def test_L33_a_code_that_begins_like_a_date_is_kept(up, tmp_path):
