@@ -21,7 +21,8 @@ Only the last was built.
 - Where only some values lose, the statement fails on the first of them (`dialect/lossless.rs`). Refusing by type would stop
   `SET day = day + INTERVAL 1 DAY`, whose value is a timestamp at midnight.
 - `day < '2026-03-01 12:00'` is refused. Comparing it as a timestamp would lose nothing, but would silently differ from both
-  DuckDB and PostgreSQL, which drop the time.
+  DuckDB and PostgreSQL, which drop the time. With `<=` the two readings agree, so that is allowed: refusing it stopped the
+  usual `BETWEEN .. AND '2026-03-31 23:59:59'`.
 - An assignment still rounds a number to the places that its column declares, and an exact number beside a float still becomes
   a float. SQL prescribes both, and `SET price = price * 1.1` depends on the first.
 

@@ -15,6 +15,9 @@ left alone, so pruning and aligned joins work as before. A list has no such spel
 refused. A bare decimal column refuses a value that it would round. To refuse its declaration would have stopped SQLAlchemy's
 `Numeric()` even for whole cents.
 
+**Missed at first.** `UNION`, `EXCEPT` and `INTERSECT` compared a UUID with a text by its spelling, `'24:00'` was refused, and a string
+that was appended to a `JSON` column lost its quotes.
+
 **Limits.** Nothing says what an older table's column was, so it stays a text, or a `DECIMAL(18, 3)`, until the table is made again.
 
 **Tests.** `tests/defects/test_logical_types.py`.

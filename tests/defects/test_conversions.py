@@ -120,6 +120,14 @@ def test_a_conversion_that_loses_nothing_is_made_wherever_values_meet(cluster, a
         assert_same(cluster.sql(meeting.format(a=a, b=b)), wanted)
 
 
+def test_a_range_of_dates_may_end_at_a_time_of_day(cluster):
+    end = "'2026-03-05 23:59:59'"
+    for condition in [f"day BETWEEN '2026-03-01 00:00:00' AND {end}", f"day <= {end}", f"day > {end}", f"{end} >= day"]:
+        cluster.check(f"SELECT COUNT(*) FROM t WHERE {condition}")
+    for condition in [f"day < {end}", f"{end} <= day", f"day BETWEEN {end} AND '2026-04-01'"]:
+        assert "time of day" in refusal(cluster, f"SELECT COUNT(*) FROM t WHERE {condition}")
+
+
 def test_an_assignment_that_loses_nothing_or_rounds_to_declared_places_is_made(cluster):
     cluster.both("CREATE TABLE assigned (day DATE, paid BOOLEAN, price DECIMAL(10, 2))")
     cluster.both("INSERT INTO assigned VALUES ('2026-03-01 00:00:00', 1, '1.5'), (TIMESTAMP '2026-03-02', 'f', 0.25)")

@@ -34,6 +34,7 @@ def types(cluster, table):
     [
         "docks WHERE opens BETWEEN '9:00' AND '17:00'",
         "docks WHERE opens <= '12:30'",
+        "docks WHERE opens BETWEEN '18:00' AND '24:00'",
         "docks WHERE opens > TIME '12:29:59.5'",
         "docks WHERE opens IN ('9:00', '12:30:00.000')",
         "docks WHERE hour(opens) = 9",
@@ -53,6 +54,11 @@ def types(cluster, table):
         f"open_docks WHERE dock <> '{{{KEY}}}' AND since < '9:00'",
         "docks a JOIN texts b ON a.id = b.id",
         "docks JOIN texts USING (id)",
+        "(SELECT id FROM docks EXCEPT SELECT id FROM texts)",
+        "(SELECT id FROM texts INTERSECT SELECT id FROM docks)",
+        "(SELECT id FROM texts UNION SELECT id FROM docks UNION SELECT NULL)",
+        f"(SELECT id FROM docks INTERSECT SELECT id FROM texts) WHERE id = '{KEY.upper()}'",
+        f"(SELECT n, id FROM docks UNION ALL SELECT 0, id FROM texts) WHERE id = '{KEY}'",
         "docks WHERE id IN (SELECT id::UUID FROM texts)",
         "docks a WHERE EXISTS (SELECT 1 FROM texts b WHERE a.id = b.id)",
         "docks WHERE json_array_length(tags) = 2 AND tags IS NOT NULL",
@@ -84,6 +90,13 @@ def test_a_json_files_lists_are_no_texts_either(cluster, tmp_path):
     (file := tmp_path / "a.jsonl").write_text('{"tags": ["a"], "note": "[b]"}\n{"tags": null, "note": "[c]"}\n')
     cluster.run("load", "lines", file)
     assert types(cluster, "lines") == ["JSON", "VARCHAR"]
+
+
+def test_a_string_that_is_appended_to_a_json_column_keeps_its_quotes(cluster):
+    cluster.sql("CREATE TABLE appended (x JSON)")
+    for flags in (["--type", "x=JSON"], []):
+        cluster.run("load", "appended", "-", *flags, input='{"x": "5"}\n{"x": 5}\n')
+    assert cluster.sql("SELECT x::VARCHAR, COUNT(*) FROM appended GROUP BY 1 ORDER BY 1") == [['"5"', 2], ["5", 2]]
 
 
 def test_a_time_in_a_tuple_compares_by_value(cluster):

@@ -27,7 +27,7 @@ def two_parts(cluster):
     return cluster.folder / "source", "--checkpoint-every", 1
 
 
-@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 0", "--allow-outside-range"]])
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 0", "--allow-outside-range"], ["--replace-where", "id >= 0"]])
 def test_D01_staged_rows_that_lost_a_copy_get_another_before_they_are_acknowledged(up, flags):
     cluster = up("--workers 3 --copies 2")
     cluster.load("t", ids(0, 0), "--shard-key id")
@@ -159,7 +159,7 @@ def test_D07_files_that_have_been_written_again_since_the_interruption_do_not_co
     assert "have other rows" in again.stderr if since == "merged with more" else again.returncode == 0
 
 
-@pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2", "--allow-outside-range"], "/publish")])
+@pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2", "--allow-outside-range"], "/publish"), (["--replace-where", "id >= 0"], "/publish")])
 def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 5))

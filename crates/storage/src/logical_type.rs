@@ -123,6 +123,10 @@ pub fn without_logical_types(table: &SchemaRef) -> SchemaRef {
 
 /// An offset is ignored, as it is by PostgreSQL's TIME. JDBC's `setTime` sends one after the local time.
 fn time_of_day(text: &str) -> Option<String> {
+    // SQL's TIME includes the end of the day, and Arrow's does not.
+    if ["24:00", "24:00:00"].contains(&text) {
+        return Some("24:00:00".into());
+    }
     let is_offset = |it: &str| it.split(':').all(|part| part.len() == 2 && part.parse::<u8>().is_ok());
     let clock = text.split_once(['+', '-']).filter(|(clock, offset)| has_seconds(clock) && is_offset(offset));
     let nanoseconds = string_to_time_nanoseconds(clock.map_or(text, |(clock, _)| clock)).ok()?;

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
+use ballpark_storage::LogicalType;
 use indexmap::{IndexMap, IndexSet};
 use regex::bytes::{Captures, Regex};
 use serde::Deserialize;
@@ -172,7 +173,8 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let columns =
         cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
             let column = &reading.columns[at];
-            let is_json = reading.options.is_named_json(&column.name);
+            let is_json =
+                column.logical_type == Some(LogicalType::Json) || reading.options.is_named_json(&column.name);
             let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
             // Whichever notation the strings have, a number of JSON has a decimal point.
             let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | NULL | any type | |
 //! | a constant in quotes, or an untyped parameter | any type | A number keeps all its digits. |
-//! | any text | a date, a timestamp, a time of day or bytes | A text with a time of day fails as a date. |
+//! | any text | a date, a timestamp, a time of day or bytes | A text with a time of day fails as a date, unless it is the last of a range. |
 //! | a number | a text | Only in a `UNION`. |
 //!
 //! DataFusion would convert far more: an integer to days since 1970, and a text to its neighbour's number of places.
@@ -19,8 +19,9 @@ use std::str::FromStr;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use ballpark_error::Error;
 use bigdecimal::{BigDecimal, ToPrimitive};
+use chrono::NaiveDateTime;
 use datafusion::common::{Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{Expr, Subquery, lit};
+use datafusion::logical_expr::{Expr, Operator, Subquery, lit};
 use itertools::Itertools;
 
 use super::adapt::Adapter;
@@ -110,6 +111,7 @@ pub fn require_compatible<'a>(types: impl IntoIterator<Item = &'a DataType>, con
 impl Adapter {
     /// Applies the list to the operands of one expression, but not to the expressions inside them.
     pub fn coerce_operands(&self, expr: &mut Expr) -> Result<()> {
+        self.drop_time_from_upper_bound(expr);
         let (compared, chosen) = operand_groups(expr);
         self.coerce(compared)?;
         self.coerce(chosen)?;
@@ -125,6 +127,25 @@ impl Adapter {
             _ => {}
         }
         Ok(())
+    }
+
+    /// `day <= '2026-03-31 23:59:59'` holds for the same days with its time as without, so dropping that loses nothing.
+    fn drop_time_from_upper_bound(&self, expr: &mut Expr) {
+        let (day, bound) = match expr {
+            Expr::Between(it) => (&it.expr, &mut it.high),
+            Expr::BinaryExpr(it) => match it.op {
+                Operator::LtEq | Operator::Gt => (&it.left, &mut it.right),
+                Operator::GtEq | Operator::Lt => (&it.right, &mut it.left),
+                _ => return,
+            },
+            _ => return,
+        };
+        if let Some(time) =
+            text_of(bound).and_then(|it| it.replacen(' ', "T", 1).parse::<NaiveDateTime>().ok())
+            && self.type_of(day) == DataType::Date32
+        {
+            **bound = lit(time.date().to_string());
+        }
     }
 
     /// Applies the list to values that must share a type. Tuples are taken field by field.

@@ -124,6 +124,16 @@ pub fn compare_rows(
     Ok(())
 }
 
+/// Respells one column of a branch of a UNION, in which another branch has UUIDs.
+pub fn convert_to_uuid(rows: &mut Arc<LogicalPlan>, at: usize) -> Result<()> {
+    let mut columns: Vec<_> = rows.schema().columns().into_iter().map(Expr::Column).collect();
+    respell(&mut columns[at], None, LogicalType::Uuid, rows.schema())?;
+    let (table, field) = rows.schema().qualified_field(at);
+    columns[at] = std::mem::take(&mut columns[at]).alias_qualified(table.cloned(), field.name());
+    *rows = LogicalPlan::Projection(Projection::try_new(columns, rows.clone())?).into();
+    Ok(())
+}
+
 /// A value that is no text is left for `coercion` to judge.
 fn respell(value: &mut Expr, own: Option<LogicalType>, to: LogicalType, schema: &DFSchema) -> Result<()> {
     match (own, Spelling::canonical(to)) {

@@ -67,6 +67,7 @@ enum Number {
 use Number::{Decimal, Float, StoredAsText, Untyped, Whole};
 
 const HUGEINT: Number = Whole(38);
+const UUID: Number = StoredAsText(LogicalType::Uuid);
 
 impl Number {
     fn of(stored: &DataType) -> Self {
@@ -234,7 +235,12 @@ impl Follower {
                     "the two sides of this EXCEPT or INTERSECT have too many digits for one type; cast one of them"
                 );
             }
-            shared = Some(left.iter().zip(right).map(|(a, b)| a.beside(*b)).collect_vec());
+            shared = Some(
+                left.iter()
+                    .zip(right)
+                    .map(|(a, b)| if *a == UUID { UUID } else { a.beside(*b) })
+                    .collect_vec(),
+            );
         }
         self.scopes.push((inputs, given));
         *step = followed
@@ -249,8 +255,12 @@ impl Follower {
             LogicalPlan::Sort(_) if made.contains(&StoredAsText(LogicalType::Json)) => {
                 logical_types::refuse_list()?
             }
-            LogicalPlan::Join(join) if shared.is_none() => {
-                let types = made.iter().map(|of| of.stored_as_text()).tuples();
+            LogicalPlan::Join(join) => {
+                // As in DuckDB, a set operation converts a text only to a UUID.
+                let types = made
+                    .iter()
+                    .map(|of| of.stored_as_text().filter(|_| shared.is_none() || *of == UUID))
+                    .tuples();
                 for ((left, right), (of_left, of_right)) in join.on.iter_mut().zip(types) {
                     logical_types::compare(left, of_left, of_right, &inputs)?;
                     logical_types::compare(right, of_right, of_left, &inputs)?;
@@ -284,7 +294,16 @@ impl Follower {
                 .map(|(of, it)| if of == Untyped && it.data_type().is_string() { Number::None } else { of })
                 .collect())
         };
-        let types: Vec<_> = branches.iter_mut().map(branch).try_collect()?;
+        let mut types: Vec<_> = branches.iter_mut().map(branch).try_collect()?;
+        let uuids =
+            types.iter().flat_map(|types| types.iter().positions(|of| *of == UUID)).unique().collect_vec();
+        for (rows, types) in branches.iter_mut().zip(&mut types) {
+            for &at in &uuids {
+                if std::mem::replace(&mut types[at], UUID) != UUID {
+                    logical_types::convert_to_uuid(rows, at)?;
+                }
+            }
+        }
         let beside =
             |all: Vec<Number>, one: Vec<Number>| all.iter().zip(one).map(|(a, b)| a.beside(b)).collect();
         let common = types.iter().cloned().reduce(beside).unwrap_or_default();
