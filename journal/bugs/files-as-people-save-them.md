@@ -15,7 +15,7 @@ reads a file as the command would. A value is parsed in its plain spelling first
 | `1,2` outside a file with semicolons | Refuse | It is as often a list, and taking it for proof would turn `1.250` in the next column into 1250. |
 | Totals | Refuse | Dropping them unasked loses the rows of a company named Total. |
 | Finding totals in the middle of a file | By their label | By arithmetic the result would depend on where batches end, and every number would be parsed on the one thread that cuts rows. |
-| Rows of bare delimiters | Skip if some column has no other NULL, else refuse | A database writes a row of NULLs the same way. |
+| Rows of bare delimiters | Skip along with a title or totals, else refuse | A database writes a row of NULLs the same way. Skipping them if some column had no other NULL lost rows of an exported `lat,lon`. |
 | Spaces around one text | Keep, but refuse a label that occurs both ways | TPC-H's comments have such spaces, so trimming changes clean data and refusing rejects it. |
 | `\"` and spaces before a quote | Rewrite the bytes to RFC 4180, for such files only | csv-core's own escape drops the backslash of `C:\temp`. |
 | Month names and times | A few regular expressions | A list of strptime formats must be tried one by one for each value, and cannot say which orders fit. |
@@ -35,5 +35,13 @@ Three later savings have not been measured: only one field is looked at in a row
 
 **What cannot be told.** A subtotal with no label, or with one beyond the fourth field, is noticed only as the last row. Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
 `950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
+
+**What a second check found.** It loaded about 80 files with this version and the last release, into new tables and old ones.
+
+- Three guesses changed files that had loaded correctly. Rows of NULLs were dropped, one column of indented texts lost its spaces, and `1,5 €` in a file
+  with commas made `1.250` in the next column 1250. Other columns therefore settle a separator only where the delimiter agrees.
+- `-087.6` was refused as a code, and a column of `(212)` became negative.
+- `Total for Alder`, pandas' `All`, a total that is a cent off, and totals above an `Average` counted as data. Some more dates and currencies stayed text.
+- Left as they are: the versions `"1.10"` and `2024.1.3` are a number and a date.
 
 **Tests.** crates/lake/tests/files/as_saved.rs and tests/defects/test_files_as_saved.py.

@@ -38,7 +38,9 @@ def test_a_sheet_is_refused_until_the_flags_settle_it(cluster, tmp_path, way):
 
 def test_a_late_row_settles_the_notation_of_a_local_file(cluster, tmp_path):
     text = "day;kg\n" + "01/01/2026;2\n" * 70_000 + ";\n03/04/2026;1.200\n28/01/2026;0,5\n"
-    cluster.run("load", "late", write(tmp_path / "a.csv", text))
+    file = write(tmp_path / "a.csv", text)
+    assert "--empty-rows skip" in refusal(cluster, "load", "late", file)
+    cluster.run("load", "late", file, "--empty-rows", "skip")
     assert cluster.sql("SELECT COUNT(*), MAX(day), SUM(kg) FROM late") == [[70_002, "2026-04-03", 141_200.5]]
 
 

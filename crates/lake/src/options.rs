@@ -105,7 +105,7 @@ pub struct TextOptions {
     /// What to do with rows of CSV that look like totals [default: refuse the file]
     #[arg(long)]
     pub totals: Option<Treatment>,
-    /// What to do with rows of CSV that have only delimiters [default: skip them, if some column has a value in every other row]
+    /// What to do with rows of CSV that have only delimiters [default: skip them along with a title or totals, and otherwise refuse the file]
     #[arg(long)]
     pub empty_rows: Option<Treatment>,
     /// Whether texts lose the spaces around them [default: only if a space follows every delimiter]

@@ -196,7 +196,9 @@ fn a_blank_line_is_a_null_only_where_there_is_one_column() {
             |file: &str| as_text(&read("f.csv", file.replace('\n', newline).as_bytes(), None).unwrap());
         assert_eq!(text("\n\na\n\n1\n\n\"\"\n2\n\n"), "a\n~\n1\n~\n~\n2\n~\n");
         assert_eq!(text("a\n1\n"), "a\n1\n");
-        assert_eq!(text("\na;b\n1;2\n\n;\n\n"), "a,b\n1,2\n");
+        let file = "\na;b\n1;2\n\n;\n\n".replace('\n', newline);
+        assert_advises("f.csv", &file, "--empty-rows keep");
+        assert_eq!(rows("f.csv", &file, &["--empty-rows", "keep"]), "a,b\n1,2\n~,~\n");
     }
 }
 
@@ -305,6 +307,7 @@ fn marks_of_null_are_null_among_numbers_and_text_among_text() {
     let stray = format!("n\n{}?\n", "1\n".repeat(20));
     assert_advises("f.csv", &stray, "row 21 of f.csv has \"?\"; give --null \"?\"");
     assert!(rows("f.csv", &stray, &["--null", "?"]).ends_with("1\n~\n"));
+    assert_advises("f.csv", "n\n1\nx\n", "row 2 of f.csv has \"x\"");
     let (_, remarks) = load(&[("f.csv", b"n\n1\nx\ny\n")], &[], None).unwrap();
     assert_eq!(remarks, "n Utf8View: some are numbers, but row 2 of f.csv has \"x\"\n");
 }

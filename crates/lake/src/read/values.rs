@@ -203,7 +203,7 @@ fn integer<T: std::str::FromStr>(value: &str) -> Option<T> {
 /// Of a number: whether it is more likely a postcode, a telephone number or a code like `038.9`, which would lose its start.
 pub fn is_code(number: &str) -> bool {
     match number.as_bytes() {
-        [b'0', b'0'..=b'9', ..] | [b'+' | b'-', b'0', b'0'..=b'9', ..] => true,
+        [b'0', b'0'..=b'9', ..] | [b'+', b'0', b'0'..=b'9', ..] => true,
         [b'+', digits @ ..] => !digits.is_empty() && digits.iter().all(u8::is_ascii_digit),
         _ => false,
     }

@@ -79,8 +79,7 @@ impl<'a> Conventions<'a> {
         }
         let as_number = format!("--type {name}={}", ballpark_sql::type_name(&data_type));
         if numbers.maybe_codes.count == evidence.count() {
-            let why =
-                format!("{}, which may be a code or a number with thousands separators", numbers.maybe_codes);
+            let why = format!("{}, which may be a code or an amount", numbers.maybe_codes);
             return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
         }
         if numbers.has_non_serial || !numbers.units.is_empty() || !is_named_like_a_date(name) {
@@ -147,8 +146,10 @@ impl<'a> Conventions<'a> {
     fn decimals(&self, numbers: &Numbers) -> Decimals {
         let own = marks_of(numbers).max_by_key(|(_, seen)| seen.count).map(|(mark, _)| mark);
         match (self.options.decimal.or(own), &self.marks[..]) {
+            // Other columns do not outweigh the delimiter, since they may hold what another program wrote.
+            (None, [DecimalMark::Point]) if self.has_semicolons => Decimals::Plain,
             (Some(mark), _) | (None, &[mark @ DecimalMark::Point]) => Decimals::Known(mark),
-            (None, &[mark]) if self.has_sure_comma => Decimals::Known(mark),
+            (None, &[mark]) if self.has_semicolons => Decimals::Known(mark),
             (None, []) if !self.has_semicolons => Decimals::Plain,
             _ => Decimals::Unknown,
         }

@@ -59,7 +59,7 @@ pub struct Numbers {
     pub has_sure_comma: bool,
     pub has_semicolons: bool,
     pub has_other_delimiters: bool,
-    /// Like `555 123 456` and `192.168.100.200`.
+    /// Like `555 123 456`, `192.168.100.200` and `(212)`.
     pub maybe_codes: Sighting,
     pub units: BTreeMap<&'static str, Sighting>,
     /// Those that are not in the plain spelling.
@@ -191,7 +191,8 @@ impl Evidence {
         let comma = Amount::parse(text, DecimalMark::Comma).filter(|_| !is_english);
         let Some(unit) = point.as_ref().or(comma.as_ref()).map(|it| it.unit) else { return false };
         let is_digits_and = |sign: u8| text.bytes().all(|byte| byte.is_ascii_digit() || byte == sign);
-        if text.len() >= "555 123 456".len() && (is_digits_and(b' ') || is_digits_and(b'.')) {
+        let is_grouped = text.len() >= "555 123 456".len() && (is_digits_and(b' ') || is_digits_and(b'.'));
+        if is_grouped || text.bytes().all(|byte| byte.is_ascii_digit() || b"()-".contains(&byte)) {
             numbers.maybe_codes.add(value);
         }
         if !unit.is_empty() {

@@ -224,6 +224,8 @@ impl Tally {
         let share = count(usual) as f64 / total as f64;
         // Whole numbers among many different texts are names too, like the 12 beside 12A and 14B.
         let may_be_names = self.texts.len() > FEW_TEXTS && count(usual) == count(&[Integer, LongInteger]);
+        let is_sheet_error = |text: &String| text.starts_with('#') && text.ends_with(['!', '?']);
+        let are_marks = self.texts.len() == 1 || self.texts.iter().any(is_sheet_error);
         if share == 0.0 {
             return text("text".into());
         } else if let Some(nan) =
@@ -231,7 +233,7 @@ impl Tally {
         {
             // pandas writes this for a missing text.
             return text(format!("text; {nan}, which is kept unless you give --null {}", nan.value));
-        } else if self.texts.len() != 1 && share < if may_be_names { NEARLY_ALL } else { 0.5 } {
+        } else if !are_marks && share < if may_be_names { NEARLY_ALL } else { 0.5 } {
             return text(format!("some are {words}, but {odd}"));
         }
         let units = if odd.is_in_first_row && odd.count == 1 { UNITS_ADVICE } else { "" };

@@ -7,7 +7,7 @@ use super::Depth;
 use super::evidence::{Evidence, Syntax};
 use super::kind::{Value, is_number_or_date};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
-use crate::options::Source;
+use crate::options::{Source, Treatment};
 use crate::read::csv::empty_rows_error;
 use crate::read::guarded;
 use crate::read::nested::Leaf;
@@ -70,21 +70,21 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
             let syntax =
                 if reader.dialect.delimiter == b';' { Syntax::SemicolonField } else { Syntax::Field };
-            let (mut has_nulls, mut has_rows) = (vec![false; reader.names.len()], false);
             while let Some(records) = reader.next_batch()? {
-                has_rows |= records.len() > 0;
                 has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
-                    let values = records.column(field).inspect(|value| has_nulls[field] |= value.is_none());
-                    let mut values = values.map(|value| Some((value?, syntax)));
+                    let mut values = records.column(field).map(|value| Some((value?, syntax)));
                     note(name, records.first_row, &mut values);
                 }
                 if depth == Depth::Sample {
                     break;
                 }
             }
-            // Where some column always has a value, a row with none is only a gap in a sheet.
-            if has_empty_rows && !(has_rows && has_nulls.contains(&false)) {
+            // A database writes a row of NULLs as a sheet writes an empty row, but it writes no title and no totals.
+            let flags = &reading.options.text;
+            let is_sheet =
+                reader.title.is_some() || flags.skip_lines > Some(0) || flags.totals == Some(Treatment::Skip);
+            if has_empty_rows && !is_sheet {
                 return Err(empty_rows_error());
             }
             notes.extend(reader.title.map(|title| {

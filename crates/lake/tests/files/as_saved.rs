@@ -48,6 +48,7 @@ fn dates_are_read_in_the_usual_spellings() {
         "28.09.2026|4.1.2027",
         "28-09-2026|2027-01-04",
         "2026/09/28|2027/1/4",
+        "Mon 9/28/2026|2027-01-04\u{a0}",
         "28 Sep 2026|4-JAN-2027",
         "September 28th, 2026|Mon, Jan. 4, 2027",
         "28. September 2026|4 de enero de 2027",
@@ -67,6 +68,11 @@ fn dates_are_read_in_the_usual_spellings() {
     ] {
         assert_same(&column(',', times), "", &column(',', "2026-09-28 00:30:00|2027-01-04 18:45:00"));
     }
+    assert_same(
+        "a\n9/28/2026 6 PM\n9/29/2026 - 18:45\n",
+        "",
+        "a\n2026-09-28 18:00:00\n2026-09-29 18:45:00\n",
+    );
     assert_same("a,b\n03/04/2026,28/04/2026\n", "", "a,b\n2026-04-03,2026-04-28\n");
 }
 
@@ -92,6 +98,8 @@ fn amounts_are_read_in_the_usual_spellings() {
         (',', "$1,200|$12200.75|($150.25)"),
         (',', "CHF 1'200|CHF 12'200.75|150.25-"),
         (',', "１２００|１２２００．７５|(150.25)"),
+        (',', "AED 1200|AED12200.75|-150.25AED"),
+        (',', "1200|12200.75|-0150.25"),
         (',', "1.200 €|12.200,75 €|-150,25 €"),
         (';', "1.200,-|12.200,75|150,25-"),
         (';', "1.200|12200,75|-1,5025E+02"),
@@ -114,6 +122,8 @@ fn amounts_that_could_be_other_numbers_are_refused() {
     assert_needs(&column(',', "1,2|3,4"), "--decimal comma", &clean("1.2|3.4"));
     assert_needs(&column(',', "12%|-0.5 %|150%"), "--percent fraction", &clean("0.12|-0.005|1.5"));
     assert_needs(&column(',', "12%|150%"), "--percent number", &clean("12|150"));
+    assert_needs("price,kg\n\"1,5 €\",1.250\n", "--decimal comma", "price,kg\n1.5,1250\n");
+    assert_needs("version;kg\n1.5;1,200\n", "--decimal point", "version,kg\n1.5,1200\n");
     let unlike: [(_, &[u8]); 2] = [("a.csv", b"k,x\na,1.250\n"), ("b.csv", b"k;x\nb;980,50\n")];
     assert!(load(&unlike, &[], None).unwrap_err().message.contains("--decimal"));
     for (values, words) in [
@@ -121,6 +131,8 @@ fn amounts_that_could_be_other_numbers_are_refused() {
         ("$5|€5", "currency"),
         ("1.5|2,5", "decimal separator"),
         ("555 123 456", "may be a code"),
+        ("(212)|(020)", "may be a code"),
+        ("1.5|#DIV/0!|#REF!", "--null"),
         ("+5|-3|7", "--type x=DOUBLE"),
         ("1.5|#DIV/0!|2.5", "--null"),
         ("-|-|-|2.5", "--null"),
@@ -131,9 +143,16 @@ fn amounts_that_could_be_other_numbers_are_refused() {
 
 #[test]
 fn texts_and_codes_stay_as_they_are() {
-    for values in
-        ["+038.9|38.9", "1.2.3|1.10.12", "10.0.0.1|192.168.1.20", "CAD12|USD5", "1/2|3/4", "12-34-5678"]
-    {
+    for values in [
+        "+038.9|38.9",
+        "1.2.3|1.10.12",
+        "10.0.0.1|192.168.1.20",
+        "CAD12|USD5",
+        "1/2|3/4",
+        "12-34-5678",
+        "  indented|    more ",
+        "2026-09-28 12",
+    ] {
         let wanted = column(',', values).replace('"', "");
         assert_eq!(rows("f.csv", &wanted, &[]), wanted);
     }
@@ -157,10 +176,11 @@ fn what_cannot_be_data_is_left_out() {
         format!("Winter rates\n{}", TABLE.replace(',', ";").replace('.', ",")),
         format!("Rates,,\n,,\n{TABLE}"),
         format!("Rates\n\n{TABLE}"),
-        format!(",,\n{TABLE},,\n,,\n"),
+        format!(",,\n{TABLE}"),
+        format!("Rates,,\n,,\n{TABLE},,\n,,\n"),
         format!("# Exported on Monday, at noon\n# By: ERP\n{TABLE}"),
         format!("sep=;\n{}", TABLE.replace(',', ";")),
-        TABLE.replace("Birch", "   \n,,\nBirch"),
+        TABLE.replace("Birch", "   \nBirch"),
         TABLE.replace(',', " , "),
         TABLE.replace('\n', ",\n"),
         TABLE.replace('\n', ",\n").replacen(",\n", "\n", 1),
@@ -187,6 +207,10 @@ fn what_may_be_data_is_refused() {
         (format!("{TABLE}All carriers,75,7.75\n"), "--totals skip"),
         (format!("{TABLE}Total for March,75,2.58\n"), "--totals skip"),
         (TABLE.replace("Birch", "Alder Total,10,1.5\nBirch"), "--totals skip"),
+        (TABLE.replace("Birch", "Total for Alder,10,1.5\nBirch"), "--totals skip"),
+        (format!("{TABLE}Total sales,75,7.75\nAverage,25,2.58\n"), "--skip-footer 2"),
+        (format!(",,\n{TABLE},,\n,,\n"), "--empty-rows skip"),
+        (TABLE.replace("Birch", "   \n,,\nBirch"), "--empty-rows skip"),
         (format!("{TABLE}Source: ERP,,\n"), "--skip-footer 1"),
     ] {
         for newline in ["\n", "\r\n"] {
@@ -206,6 +230,12 @@ fn what_may_be_data_is_refused() {
     assert_needs(&format!("{TABLE}Total (3),,7.76\n"), "--totals skip", TABLE);
     assert_refused("a,b\n,\n", None, "--empty-rows keep");
     assert_refused("a,b\n1,\n,\n,2\n", None, "--empty-rows keep");
+    assert_refused("lat,lon\n59.91,10.75\n,\n41.9,12.5\n", None, "--empty-rows keep");
+    assert!(read(format!("{TABLE}Total,75,7.75\nAverage,25,2.58\n"), "--totals skip", None).is_err());
+    let two_rows = "k,x\na,10.33\nb,25.33\n";
+    for totals in ["All,35.66", ",35.67"] {
+        assert_needs(&format!("{two_rows}{totals}\n"), "--totals skip", two_rows);
+    }
 }
 
 #[test]
@@ -245,6 +275,9 @@ fn what_comes_after_the_surveyed_rows_is_not_misread() {
     assert_refused(&late("28/01/2026", "a;01/28/2026"), None, "--dates");
     assert_refused(&late("$2", "a;€2"), None, "currency");
     assert_refused(&late("", "a;28/01/2026"), None, "--type");
+    let unnamed = format!("k,x,\n{}a,2,late\n", "a,2,\n".repeat(300));
+    assert_refused(&unnamed, None, "--type column2=VARCHAR");
+    assert_same(&unnamed, "--type column2=VARCHAR", &unnamed.replacen(",\n", ",column2\n", 1));
     assert_refused(&late("2", ";"), None, "--empty-rows skip");
     assert_needs(&late("b", "a;\"c\\\" d\""), "--backslash-escapes yes", &late("b", "a;\"c\"\" d\""));
 }

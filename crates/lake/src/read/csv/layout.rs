@@ -194,11 +194,12 @@ fn guess_dialect(start: &[u8], delimiter: u8, is_whole: bool, options: &Options)
     let unquoted = Options { no_quotes: true, ..Options::default() };
     let is_padded = match &Sample::of(&without_quoted(start), delimiter, is_whole, &unquoted).rows[..] {
         [header, ..] if options.header != Some(false) && header.is_padded() => true,
-        // One text may start with a space, but hardly every text, and never a number.
+        // The texts of one column may all start with a space, but hardly those of several, and never a number.
         [first, later @ ..] => {
             let rows = if later.is_empty() { std::slice::from_ref(first) } else { later };
             rows.iter().all(|row| row.is_blank() || row.is_padded())
-                && (rows.len() > 1 || rows[0].filled().skip(1).any(is_number_or_date))
+                && (rows.len() > 1 && first.cells.len() > 2
+                    || rows[0].filled().skip(1).any(is_number_or_date))
         }
         [] => false,
     };

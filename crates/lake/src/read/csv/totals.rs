@@ -8,6 +8,8 @@ use super::records::Rows;
 use crate::options::DecimalMark;
 use crate::read::notation::Amount;
 
+const STATISTICS: [&str; 9] =
+    ["average", "avg", "mean", "median", "min", "minimum", "max", "maximum", "count"];
 const WORDS: [&str; 22] = [
     "total",
     "totals",
@@ -79,7 +81,7 @@ fn is_labelled_by(rows: Rows, field: usize, label: &[u8]) -> bool {
     let is_label = [&b""[..], b"grand", b"sub", b"general", "général".as_bytes()]
         .iter()
         .any(|it| it.eq_ignore_ascii_case(group))
-        || rows.len() > 1 && rows.cell(rows.len() - 2, field).as_bytes() == group;
+        || rows.len() > 1 && names_group(group, rows.cell(rows.len() - 2, field).as_bytes());
     let others = (field + 1..rows.fields).map(|it| (it, rows.cell(rows.len() - 1, it)));
     let is_amount = |cell| MARKS.iter().any(|&mark| amount(cell, mark).is_some());
     let is_key =
@@ -90,13 +92,31 @@ fn is_labelled_by(rows: Rows, field: usize, label: &[u8]) -> bool {
         && others.clone().all(|(field, cell)| ["", "-"].contains(&cell) || is_key(field) || is_amount(cell))
 }
 
+/// Whether the rest of a label, such as `Alder`, `for Alder` or `Alder -`, is only that name.
+fn names_group(rest: &[u8], name: &[u8]) -> bool {
+    let link = rest.strip_suffix(name).or_else(|| rest.strip_prefix(name));
+    link.is_some_and(|link| {
+        ["", "for ", "of ", "- ", " -"].iter().any(|it| it.as_bytes().eq_ignore_ascii_case(link))
+    })
+}
+
+/// How many of the last rows have a label such as `Average`, which a sheet may put below its totals.
+pub fn count_statistics(rows: Rows) -> usize {
+    let is_statistic = |&row: &usize| {
+        let label = bare(rows.cell(row, 0).as_bytes());
+        STATISTICS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label))
+    };
+    (0..rows.len()).rev().take(STATISTICS.len()).take_while(is_statistic).count()
+}
+
 /// Whether the last of the rows has the sums of the others. `are_all` is false if earlier rows are no longer at hand.
 pub fn adds_up(rows: Rows, are_all: bool) -> bool {
     let Some(last @ 2..) = rows.len().checked_sub(1) else { return false };
     let cell = |field| rows.cell(last, field);
     let has_label = (0..rows.fields).any(|field| beside_total_word(cell(field).as_bytes()).is_some());
     let lacks_key = cell(0).is_empty() && (0..last).all(|row| !rows.cell(row, 0).is_empty());
-    let stands_out = has_label || lacks_key;
+    // pandas calls the margins of a pivot table All.
+    let stands_out = has_label || lacks_key || are_all && cell(0) == "All";
     // A sheet sums its amounts before it rounds them for display.
     let tolerance = if has_label { 0.005 } else { 1e-9 };
     MARKS.into_iter().any(|mark| {
@@ -117,7 +137,10 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
             }
             let (count, sum) = terms.fold((0, 0.0), |(count, sum), term| (count + 1, sum + term));
             let fits = if are_all { (total / sum - 1.0).abs() < tolerance } else { total / sum >= 1.0 };
-            (fits && count >= 2).then_some(count)
+            let is_off_by_cents = stands_out
+                && count <= NEAREST_TERMS
+                && (total - sum).abs() <= (0.005 * (count + 1) as f64).min(0.001 * sum);
+            ((fits || is_off_by_cents) && count >= 2).then_some(count)
         };
         match stands_out {
             true => totals.iter().any(|it| terms(it).is_some()),

@@ -5,14 +5,15 @@ use std::borrow::Cow;
 use crate::options::{DecimalMark, Percent};
 
 pub const PERCENT: &str = "%";
-const CURRENCY_SIGNS: [&str; 21] = [
+const CURRENCY_SIGNS: [&str; 26] = [
     "US$", "CA$", "AU$", "NZ$", "HK$", "MX$", "R$", "C$", "A$", "$", "€", "£", "¥", "￥", "₹", "₩", "₽", "₺",
-    "₪", "₱", "円",
+    "₪", "₱", "円", "元", "฿", "₫", "₴", "₦",
 ];
-/// These count only with a space between them and the number, since `CAD12` is more likely a part's name.
-const CURRENCY_WORDS: [&str; 23] = [
+/// These count only beside a space or a number with two decimal places, since `CAD12` is more likely a part's name.
+const CURRENCY_WORDS: [&str; 45] = [
     "USD", "EUR", "GBP", "JPY", "CNY", "CHF", "CAD", "AUD", "NZD", "HKD", "SGD", "INR", "BRL", "MXN", "SEK",
-    "NOK", "DKK", "PLN", "CZK", "ZAR", "kr", "zł", "Kč",
+    "NOK", "DKK", "PLN", "CZK", "ZAR", "AED", "SAR", "ILS", "TRY", "EGP", "NGN", "KES", "HUF", "RON", "UAH",
+    "RUB", "KRW", "TWD", "THB", "MYR", "IDR", "VND", "PKR", "ARS", "CLP", "COP", "ISK", "kr", "zł", "Kč",
 ];
 /// Whether a credit or a debit is the negative one depends on the account, so these are recognised only to be refused.
 pub const LEDGER_SIDES: [&str; 4] = ["CR", "DR", "Cr", "Dr"];
@@ -40,6 +41,7 @@ impl Amount {
         if value.starts_with(|it: char| it.is_ascii_alphabetic())
             && value.is_ascii()
             && !value.contains([' ', '$'])
+            && !has_cents(value)
         {
             return None;
         }
@@ -116,8 +118,12 @@ fn split_unit(text: &str) -> Option<(&'static str, &str)> {
                 .into_iter()
                 .chain(LEDGER_SIDES)
                 .find_map(split)
-                .filter(|(_, rest)| rest.trim() != *rest)
+                .filter(|(_, rest)| rest.trim() != *rest || has_cents(rest))
         })
+}
+
+fn has_cents(number: &str) -> bool {
+    matches!(number.as_bytes(), [.., b'.' | b',', b'0'..=b'9', b'0'..=b'9'])
 }
 
 /// The digits of a whole number. Any groups must be of three, or of two before the last as in India.

@@ -32,16 +32,16 @@ const MONTHS: [&str; 12] = [
 static PATTERNS: LazyLock<[Regex; 6]> = LazyLock::new(|| {
     let weekday = r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\s+)?";
     let (name, ordinal, year) = ("[a-zäçéû]{3,10}", "(?:st|nd|rd|th|er)?", "[0-9]{4}|[0-9]{2}");
-    let clock = r"(?<hour>[0-9]{1,2})[:.](?<minute>[0-9]{2})(?:[:.](?<second>[0-9]{2}(?:[.,][0-9]+)?))?";
+    let clock = r"(?<hour>[0-9]{1,2})(?:[:.](?<minute>[0-9]{2})(?:[:.](?<second>[0-9]{2}(?:[.,][0-9]+)?))?)?";
     // An offset settles the zone, whatever name stands beside it.
     let offset = r"(?:gmt|utc)?(?<offset>[-+][0-9:]+)(?: [a-z]{3,5}| \([a-z ]+\))?";
     let clock =
         format!(r"{clock}(?:\s*(?<half>[ap])\.?m\.?)?\s*(?:{offset}|(?<zone>[a-z]{{0,5}}|[a-z]+/[-a-z_/]+))");
-    let time = format!(r"(?:(?:[T:]|,?\s+(?:at\s+)?){clock})?");
-    let compact_clock = clock.replace("{1,2})[:.]", "{2})").replace("[:.]", "");
+    let time = format!(r"(?:(?:[T:]|,?\s+(?:(?:at|-)\s+)?){clock})?");
+    let compact_clock = clock.replace("{1,2})", "{2})").replace("[:.]", "");
     let gap = r"(?:\sde\s|[-/.,\s]{0,2})";
     [
-        format!(r"(?<a>[0-9]{{1,4}})(?<one>[-/]|\. ?)(?<b>[0-9]{{1,2}})(?<two>[-/]|\. ?)(?<c>[0-9]{{1,4}})\.?{time}"),
+        format!(r"{weekday}(?<a>[0-9]{{1,4}})(?<one>[-/]|\. ?)(?<b>[0-9]{{1,2}})(?<two>[-/]|\. ?)(?<c>[0-9]{{1,4}})\.?{time}"),
         format!(r"{weekday}(?<a>[0-9]{{1,4}}){ordinal}{gap}(?<b>{name}){gap}(?<c>{year}){time}"),
         format!(r"{weekday}(?<a>{name}){gap}(?<b>[0-9]{{1,2}}){ordinal}[-/,\s]+(?<c>{year}){time}"),
         format!(r"{weekday}(?<a>{name})\s+(?<b>[0-9]{{1,2}})\s{clock}\s(?<c>[0-9]{{4}})"),
@@ -63,6 +63,8 @@ pub struct WrittenDate {
 
 impl WrittenDate {
     pub fn parse(value: &str) -> Option<Self> {
+        // A date that was copied from a web page often ends in a no-break space.
+        let value = value.trim();
         let mut numbers = value.as_bytes().split(|byte| !byte.is_ascii_digit()).filter(|it| !it.is_empty());
         if value.len() > 80 || numbers.nth(1).is_none() {
             return None;
@@ -134,9 +136,11 @@ fn time_of(found: &Captures) -> Option<String> {
         (hour @ 1..=12, Some(_)) => hour % 12 + 12,
         _ => return None,
     };
+    // Without AM or PM, a lone number after a date need not be an hour.
+    let minute = found.name("minute").map(|it| it.as_str()).or(found.name("half").map(|_| "00"))?;
     let second = found.name("second").map_or("00", |it| it.as_str()).replace(',', ".");
     let zone = found.name("offset").or(found.name("zone"))?.as_str();
-    Some(format!("T{hour:02}:{}:{second}{zone}", &found["minute"]))
+    Some(format!("T{hour:02}:{minute}:{second}{zone}"))
 }
 
 /// A spreadsheet's count of days, to the nearest second. Before March 1900 spreadsheets disagree about it.

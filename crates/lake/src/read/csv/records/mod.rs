@@ -197,8 +197,9 @@ impl RecordReader {
             if let Some(row) = records.column(field).position(|it| it.is_some_and(|it| !it.trim().is_empty()))
             {
                 let error = bad_file(format!(
-                    "it has a value in field {}, which has no name; name it in the header",
-                    field + 1
+                    "it has a value in field {}, which has no name; name it in the header, or give --type {}=VARCHAR",
+                    field + 1,
+                    numbered(field)
                 ));
                 return Err(error.during(row_name(records.first_row + row as u64)));
             }

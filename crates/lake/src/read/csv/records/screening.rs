@@ -2,7 +2,7 @@
 
 use ballpark_error::{Error, Result};
 
-use super::{RecordReader, row_name};
+use super::{RecordReader, Rows, row_name};
 use crate::bad_file;
 use crate::options::Treatment;
 use crate::read::csv::totals;
@@ -73,6 +73,7 @@ impl RecordReader {
         self.truncate(self.bounds.len() - footer_rows * self.fields);
         if self.options.skip_footer.is_none() {
             self.require_no_notes()?;
+            self.require_no_statistics()?;
         }
         if self.options.totals != Some(Treatment::Keep) && totals::adds_up(self.rows(), self.next_row == 1) {
             let before = self.bounds.len() - self.fields;
@@ -84,6 +85,24 @@ impl RecordReader {
             }
         }
         Ok(())
+    }
+
+    /// An average below the totals is no data either, and would keep the totals from being judged as the last row.
+    fn require_no_statistics(&self) -> Result<()> {
+        let count = totals::count_statistics(self.rows());
+        if count == 0 || self.options.totals == Some(Treatment::Keep) {
+            return Ok(());
+        }
+        let before = self.bounds.len() - count * self.fields;
+        let above = Rows { bounds: &self.bounds[..before], ..self.rows() };
+        if self.after_totals != Some(self.row_at(before)) && !totals::adds_up(above, self.next_row == 1) {
+            return Ok(());
+        }
+        Err(bad_file(format!(
+            "its last rows look like totals and other statistics; give --skip-footer {} to leave them out, or \
+             --totals keep if they are data",
+            count + 1
+        )))
     }
 
     /// Notes under a table have words in their first field and nothing else, unlike every row above them.
