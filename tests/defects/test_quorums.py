@@ -171,3 +171,21 @@ def test_V08_a_cluster_is_founded_on_ipv6_and_a_member_rejoins(tmp_path):
         eventually(has_rejoined, 30)
         second.kill()
         eventually(lambda: succeeds("INSERT INTO t VALUES (2)"))
+
+
+def test_V07_a_variable_that_etcd_refuses_only_after_opening_its_folder_costs_no_log(up, tmp_path):
+    cluster = up("--workers 1 --catalog etcd")
+    cluster.load("t", ids(0, 10))
+    cluster.manage("stop", "catalog-0")
+    # A trial may append to the log, so a file of our own tells whether the folder has been deleted.
+    (marker := data_dir(cluster, "catalog-0") / "etcd/marker").touch()
+    settings = {"ETCD_CIPHER_SUITES": "none", "ETCD_AUTH_TOKEN": "none", "ETCD_LISTEN_METRICS_URLS": cluster.urls[0]}
+    for variable, value in settings.items():
+        done = cluster.run("cluster", "start", "--dir", cluster.dir, "catalog-0", env={variable: value}, check=False)
+        assert done.returncode != 0 and marker.exists() and variable in done.stderr
+
+    cluster.variables["ETCD_LOG_OUTPUTS"] = str(log := tmp_path / "etcd.log")
+    cluster.start("catalog-0")
+    cluster.kill("catalog-1")
+    assert eventually(lambda: count_or_none(cluster), 30) == 10
+    assert log.exists()

@@ -64,21 +64,29 @@ pub fn cannot_run(program: &Path, why: impl std::fmt::Display) -> Error {
     Error::user("no_etcd", format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
 }
 
+/// A run whose log is read from its standard error, wherever the operator has the member's log go.
+pub fn watched(etcd: Command) -> tokio::process::Command {
+    let mut etcd = tokio::process::Command::from(etcd);
+    etcd.env_remove("ETCD_LOG_OUTPUTS").env_remove("ETCD_ENABLE_LOG_ROTATION").kill_on_drop(true);
+    etcd
+}
+
 /// Fails unless etcd accepts the flags of this command, whose folder is [`IMPOSSIBLE_FOLDER`], and its own variables.
 pub async fn check_settings(etcd: Command) -> Result<()> {
-    let refusal = |why: &str| {
-        let advice = "check etcd's release and its ETCD_ variables; this member's data has not been touched";
-        Err(Error::user("bad_settings", format!("etcd will not run as a catalog member: {why}; {advice}")))
-    };
     if std::env::var_os("ETCD_CONFIG_FILE").is_some_and(|file| !file.is_empty()) {
-        return refusal("ETCD_CONFIG_FILE makes it ignore every flag");
+        return Err(refusal("ETCD_CONFIG_FILE makes it ignore every flag"));
     }
-    let output = tokio::process::Command::from(etcd).kill_on_drop(true).output();
+    let output = watched(etcd).output();
     let Ok(output) = timeout(ENDS_WITHIN, output).await else {
-        return refusal("a check of its flags did not end");
+        return Err(refusal("a check of its flags did not end"));
     };
     match String::from_utf8_lossy(&output?.stderr) {
         log if log.contains(FAILED_ON_THE_FOLDER) => Ok(()),
-        log => refusal(log.split("\nUsage:").next().unwrap_or_default().trim()),
+        log => Err(refusal(log.split("\nUsage:").next().unwrap_or_default().trim())),
     }
+}
+
+pub fn refusal(why: &str) -> Error {
+    let advice = "check etcd's release and its ETCD_ variables; this member's data has been kept";
+    Error::user("bad_settings", format!("etcd will not run as a catalog member: {why}; {advice}"))
 }

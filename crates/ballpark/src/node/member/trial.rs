@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Command;
 use tokio::time::timeout;
 
-use super::program::Program;
+use super::program::{Program, refusal, watched};
 
 /// What etcd logs once it has read its files.
 const HAS_STARTED: &str = "now serving";
@@ -24,9 +23,30 @@ const FAILS_WITHIN: Duration = Duration::from_secs(5);
 /// Sockets in the member's folder. etcd wants their names to have a port.
 const SOCKETS: [&str; 2] = ["trial:1", "trial:2"];
 
+/// Fails if the fault is not the disk's, but lies in a variable that etcd acts on only after it has opened its folder.
 pub async fn can_start(program: &Program, data_dir: &Path, etcd_dir: &Path) -> Result<bool> {
+    let Some(complaint) = failure(program, data_dir, etcd_dir, &[]).await? else { return Ok(true) };
+    let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    let variables = Vec::from_iter(names.filter(|name| name.starts_with("ETCD_")));
+    if !variables.is_empty() && failure(program, data_dir, etcd_dir, &variables).await?.is_none() {
+        return Err(refusal(&format!("{complaint}; it starts without {}", variables.join(", "))));
+    }
+    tracing::warn!(complaint, "etcd cannot start on this disk, so it counts as an empty one");
+    Ok(false)
+}
+
+/// Runs etcd without the `unset` variables, and returns its complaint if it does not start.
+async fn failure(
+    program: &Program,
+    data_dir: &Path,
+    etcd_dir: &Path,
+    unset: &[String],
+) -> Result<Option<String>> {
     let [clients, peers] = SOCKETS;
-    let mut etcd = Command::from(program.command());
+    let mut etcd = watched(program.command());
+    for name in unset {
+        etcd.env_remove(name);
+    }
     etcd.current_dir(data_dir).arg("--data-dir").arg(std::path::absolute(etcd_dir)?).args([
         format!("--listen-client-urls=unix://{clients}"),
         format!("--advertise-client-urls=unix://{clients}"),
@@ -34,8 +54,7 @@ pub async fn can_start(program: &Program, data_dir: &Path, etcd_dir: &Path) -> R
         "--log-level=info".into(),
     ]);
     // If this process is killed, etcd ends at its next line, which nobody reads.
-    let mut etcd =
-        etcd.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    let mut etcd = etcd.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(etcd.stderr.take().expect("it is piped")).lines();
     let mut complaint = None;
     let starts = async {
@@ -52,14 +71,13 @@ pub async fn can_start(program: &Program, data_dir: &Path, etcd_dir: &Path) -> R
     let starts = timeout(FAILS_WITHIN, starts).await.unwrap_or(true);
     etcd.kill().await?;
     SOCKETS.iter().for_each(|socket| _ = fs::remove_file(data_dir.join(socket)));
-    if !starts {
-        tracing::warn!(complaint, "etcd cannot start on this disk, so it counts as an empty one");
-    }
-    Ok(starts)
+    Ok((!starts).then(|| complaint.unwrap_or_default()))
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::process::Command;
+
     use super::*;
 
     #[tokio::test]
