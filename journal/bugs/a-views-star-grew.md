@@ -13,3 +13,6 @@ Views of earlier releases get one from the catalog, in an entry before the first
 replaced, unless it has a digest and no `*`.
 
 **Cost.** Columns have no ids, so a renamed column leaves the `*` until the view is replaced.
+
+**Across the upgrade.** A restore planned an earlier release's view as a new statement, and so left out one with Ibis's `round`, which the upgrade in place kept.
+Such a view is sent with a blank origin, which marks it as stored. `tests/defects/test_upgrade.py` tries both ways on files that c173364 wrote.

@@ -185,6 +185,12 @@ impl Origin {
             .unwrap_or((text, None))
     }
 
+    /// A view's text from a backup. One of an earlier release gets a blank origin, which marks it as a stored view.
+    pub fn ensure_in(text: &str) -> String {
+        let (sql, origin) = Self::split_from(text);
+        origin.unwrap_or_default().after(sql)
+    }
+
     fn after(&self, sql: &str) -> String {
         format!("{sql}{ORIGIN}{}", serde_json::json!(self))
     }

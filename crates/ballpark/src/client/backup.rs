@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{MOST_NAME_BYTES, NO_TABLE, QUERY_HISTORY, View, is_staging, require_table_name};
+use ballpark_catalog::{
+    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
+};
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
 };
@@ -370,7 +372,8 @@ async fn restore_views(
                 None => View::OF_AN_UNKNOWN_AUTHOR,
             };
             let verb = if held.contains(name) { "CREATE OR REPLACE" } else { "CREATE" };
-            match client.execute(format!("{author}{verb} VIEW {} AS {sql}", quoted(name))).await {
+            let statement = format!("{author}{verb} VIEW {} AS {}", quoted(name), Origin::ensure_in(sql));
+            match client.execute(statement).await {
                 Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
                 outcome => outcome.map(|()| made.push(name.clone()))?,
             }

@@ -144,7 +144,9 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     exactly(parse::parse(&tried)?, &with_it)?;
     let binding = views::bind(&view, &with_it)?;
     view.meaning = binding.meaning;
-    if let (Some(origin), None) = (&mut view.origin, restored) {
+    if let Some(origin) = &mut view.origin
+        && restored.is_none_or(|it| it == Origin::default())
+    {
         origin.columns = binding.columns;
     }
     let outcome = format!("created {name}");
