@@ -43,3 +43,4 @@ The 1,224 names that `tests/defects` collects were the same after the cases of S
 - Three of DataFusion's crates spend 158 s, one after another, in the compiler's single-threaded front end. No profile changes that.
 - `main.rs` takes the last 60 s of the build, since it instantiates the futures of every crate below it. Boxing them where they leave a crate was not tried.
 - The `apart` stage leaves over half of its cycles idle. The long Rust tests could use them at idle priority. That was not tried.
+- Two cores also eased 36 of the `apart` tests, nearly all of which judge memory: their nodes had two threads where they had had five. They borrow three cores from their neighbours, with the fixture `five_cores`.

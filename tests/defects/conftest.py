@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 
+ALL_CORES = sorted(os.sched_getaffinity(0))
+
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
@@ -22,11 +24,19 @@ def pytest_collection_modifyitems(items):
 @pytest.fixture(scope="session", autouse=True)
 def own_cores():
     """Tests that run side by side each keep to their share of the cores, so that one cannot make another miss a time limit."""
-    cores = sorted(os.sched_getaffinity(0))
     runner = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    share = len(cores) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    share = len(ALL_CORES) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     if share >= 2:
-        os.sched_setaffinity(0, cores[runner * share : (runner + 1) * share])
+        os.sched_setaffinity(0, ALL_CORES[runner * share : (runner + 1) * share])
+
+
+@pytest.fixture
+def five_cores():
+    """A node's threads follow its cores, and each takes memory. So a test of memory borrows from its neighbours."""
+    own = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, own | set(sorted(ALL_CORES, key=lambda core: core < min(own))[:5]))
+    yield
+    os.sched_setaffinity(0, own)
 
 
 @contextmanager

@@ -873,7 +873,6 @@ def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
 
 @pytest.mark.apart
 @pytest.mark.parametrize("dead, paused", [(WORKERS[:2], []), (WORKERS[:1], WORKERS[1:])], ids=["too_few", "witnesses"])
-@pytest.mark.apart
 def test_a_coordinator_that_has_lapsed_has_a_first_line_or_a_refusal_in_time(up, dead, paused):
     """With one worker dead it makes up for the lapse in a second, and by then the witnesses of a new snapshot are paused.
     A busy machine only adds to the wait, so the shortest of a few is judged."""

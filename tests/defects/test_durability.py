@@ -712,6 +712,7 @@ def peak_mib(cluster, name, work):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_D19_a_correction_keeps_a_worker_within_its_memory(up):
     """A DELETE of 1% of a million rows of 1 KB succeeds on the worker that loaded them."""
     cluster = up("--workers 1 --partitions 1 --worker-flag=--memory=768 --coordinator-flag=--memory=1500")

@@ -21,6 +21,7 @@ from test_security import ONE, postgres
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_a_join_without_an_equality_is_right_beyond_its_memory(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed --worker-flag=--exact-memory=8 --coordinator-flag=--exact-memory=8")
     cluster.load("d", "SELECT i AS id, i * 20 AS lo, i * 20 + i % 3 * 4 - 1 AS hi, repeat(md5(i::TEXT), 125) AS body FROM range(3000) r(i)")

@@ -268,6 +268,7 @@ def test_L03_sync_loads_no_file_twice_after_a_replacement_is_undone(up, tmp_path
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_L04_one_bad_file_in_a_bucket_does_not_kill_the_workers(up, store):
     """A Parquet file of 160 KB whose schema is 20,000 structs deep is refused, and every worker lives."""
     s3, variables = store
@@ -300,6 +301,7 @@ def test_L04_a_footer_cannot_hide_anything_behind_a_field_of_the_wrong_type(up, 
 
 @pytest.mark.apart
 @pytest.mark.parametrize("header", [b"\x15", b"\x16"], ids=["plain", "disguised"])
+@pytest.mark.usefixtures("five_cores")
 def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused(up, store, header):
     """The first field of a disguised header says that it has another type, which the library overlooks."""
     s3, variables = store
@@ -314,6 +316,7 @@ def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused
 
 @pytest.mark.apart
 @pytest.mark.parametrize("codec, lie", [("gzip", "less"), ("brotli", "less"), ("zstd", "twice")])
+@pytest.mark.usefixtures("five_cores")
 def test_L04_a_page_whose_header_understates_its_size_is_refused(up, store, codec, lie):
     """Some codecs decompress to the end whatever the header says, and of two sizes in a header the second counts."""
     s3, variables = store
@@ -387,6 +390,7 @@ def test_a_file_that_ends_its_readers_ends_no_more_than_two(up, store, deaths):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
     """A DataFrame of 2 MB whose rows share three long texts keeps a coordinator within its memory."""
     cluster, rows = up(f"{SMALL} --coordinator-flag=--memory=1024"), 200_000
@@ -397,6 +401,7 @@ def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_L05_a_categorical_column_whose_long_texts_lie_together_is_loaded(up):
     cluster = up(f"{SMALL} --coordinator-flag=--memory=1024")
     terms = pd.Categorical.from_codes(
@@ -867,6 +872,7 @@ def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_L32_a_parquet_file_with_long_repeated_texts_can_be_loaded(up, tmp_path):
     """A sound file of 1 MB, whose dictionary hides 350 MB of text, is loaded."""
     cluster, rows = up(SMALL), 70_000
@@ -877,6 +883,7 @@ def test_L32_a_parquet_file_with_long_repeated_texts_can_be_loaded(up, tmp_path)
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_L32_so_can_one_with_such_texts_in_lists_and_maps(up, tmp_path):
     cluster, rows = up(SMALL), 60_000
     terms = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % 3, [letter * 5000 for letter in "abc"])

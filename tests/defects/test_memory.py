@@ -77,6 +77,7 @@ COPIED = {
 
 
 @pytest.mark.parametrize("how", MOVED)
+@pytest.mark.usefixtures("five_cores")
 def test_a_condition_is_not_moved_where_it_would_take_a_coordinators_memory(up, how):
     cluster = small_cluster(up)
     # It would write the conditions out too.
@@ -87,6 +88,7 @@ def test_a_condition_is_not_moved_where_it_would_take_a_coordinators_memory(up, 
 
 
 @pytest.mark.parametrize("how", COPIED)
+@pytest.mark.usefixtures("five_cores")
 def test_what_must_be_copied_is_refused_before_it_takes_a_coordinators_memory(up, how):
     cluster = small_cluster(up)
     with killed_afterwards(cluster):
@@ -94,6 +96,7 @@ def test_what_must_be_copied_is_refused_before_it_takes_a_coordinators_memory(up
         assert peak_mib(cluster) < 512
 
 
+@pytest.mark.usefixtures("five_cores")
 def test_long_lists_that_come_together_are_planned_in_turn(up):
     cluster = small_cluster(up)
     sql = f"SELECT COUNT(*) FROM t WHERE x IN ({values(100_000)})"
@@ -199,6 +202,7 @@ def test_the_first_rows_of_long_texts_are_found_in_little_memory(start):  # noqa
         cluster.check(f"SELECT id, s FROM t ORDER BY {rest}", ordered=True, seconds=300)
 
 
+@pytest.mark.usefixtures("five_cores")
 def test_a_sort_around_a_subquerys_bounds_spills(up):
     cluster = up("--workers 2 --coordinator-flag=--exact-memory=32")
     cluster.load("t", "SELECT i AS id, repeat(md5(i::TEXT), 8) AS s, i % 1000 AS v FROM range(300000) r(i)")

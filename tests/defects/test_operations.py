@@ -446,6 +446,7 @@ def test_an_undo_replays_rows_that_repair_has_moved_since_they_were_replaced(up,
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_a_table_is_restored_whose_record_of_files_is_larger_than_a_batch_may_be(up):
     cluster, restored = up("--workers 1"), up("--workers 1 --coordinator-flag=--memory=5000")
     cluster.load("t", ids(0, 10))

@@ -69,6 +69,7 @@ def test_a_condition_guards_the_next_in_a_delete(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_Q08_distinct_texts_are_counted_within_memory_beside_anything(up):
     cluster = up(f"{FLAGS} --worker-flag=--memory=512 --coordinator-flag=--memory=512")
     cluster.load("visits", "SELECT i // 2 AS visitor, i % 4 AS code, NULLIF('p' || i % 7, 'p0') AS page FROM range(120000) t(i)")

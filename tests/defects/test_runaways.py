@@ -501,6 +501,7 @@ int pthread_detach(pthread_t thread) {
 """
 
 
+@pytest.mark.usefixtures("five_cores")
 def test_no_thread_of_a_sandbox_ends_while_it_is_being_detached(up, tmp_path):
     """glibc would then use its stack after freeing it. Here each detaching takes as long as it may on a busy machine."""
     slow = {"LD_PRELOAD": str(tmp_path / "slow.so")}

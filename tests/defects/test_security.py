@@ -512,6 +512,7 @@ def stream_of(batch, compression=None):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S29_a_compressed_flight_parameter_does_not_abort_the_coordinator(up):
     """A parameter whose compressed buffer claims 2^55 bytes is refused."""
 
@@ -589,6 +590,7 @@ def test_S32_a_join_of_pg_catalog_does_not_run_on_after_it_is_refused(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S33_an_export_with_too_much_sql_is_refused_cheaply(up):
     """An export's SQL is measured before it is cut into tokens."""
     cluster = up(SMALL)
@@ -597,6 +599,7 @@ def test_S33_an_export_with_too_much_sql_is_refused_cheaply(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S34_a_load_of_a_dictionary_keeps_within_the_memory_of_loads(up):
     """A body of 1 MB, in which 600 rows share one long text, keeps a coordinator within its memory."""
     cluster = up(SMALL)
@@ -656,6 +659,7 @@ def test_S38_a_dear_expression_stops_on_the_worker_when_the_client_leaves(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S39_strangers_cannot_take_a_coordinators_memory(up):
     """With no token, 2,000 HTTP/2 connections each ask for the console's page 200 times and read nothing."""
 

@@ -378,6 +378,7 @@ def test_S37_an_idle_connection_is_closed_once_its_token_is_revoked(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S39_strangers_with_endless_headers_cannot_take_a_coordinators_memory(up):
     cluster = up(SMALL)
     with contextlib.ExitStack() as held:
@@ -391,6 +392,7 @@ def test_S39_strangers_with_endless_headers_cannot_take_a_coordinators_memory(up
 
 @pytest.mark.apart
 @pytest.mark.parametrize("protocol", ["http", "postgres"])
+@pytest.mark.usefixtures("five_cores")
 def test_S39_strangers_with_endless_tls_handshakes_cannot_take_a_coordinators_memory(up, tmp_path, protocol):
     keys = tmp_path / "0/cluster/credentials"
     flags = ["memory=256", f"tls-certificate={keys}/node.pem", f"tls-key={keys}/node.key"]
@@ -708,6 +710,7 @@ def test_what_is_written_once_and_copied_for_each_use_cannot_take_a_coordinators
         "SELECT * FROM (SELECT {item} FROM t) s WHERE COALESCE({aliases}) = 1",
     ],
 )
+@pytest.mark.usefixtures("five_cores")
 def test_no_other_way_to_name_a_long_expression_takes_a_coordinators_memory(up, sql):
     cluster = up(SMALL)
     resource.prlimit(cluster.nodes["coordinator-0"]["pid"], resource.RLIMIT_DATA, (4 << 30, 4 << 30))
@@ -723,6 +726,7 @@ def test_no_other_way_to_name_a_long_expression_takes_a_coordinators_memory(up, 
 
 @pytest.mark.apart
 @pytest.mark.parametrize("copier", ["union", "between"])
+@pytest.mark.usefixtures("five_cores")
 def test_no_copies_that_the_optimizer_makes_of_a_long_expression_take_a_coordinators_memory(up, copier):
     cluster = up(SMALL)
     resource.prlimit(cluster.nodes["coordinator-0"]["pid"], resource.RLIMIT_DATA, (4 << 30, 4 << 30))
@@ -742,6 +746,7 @@ MEGABYTES = "SELECT repeat('x', 1000) || id FROM t LIMIT {}000"
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_one_readers_cursors_cannot_take_a_coordinators_memory(up):
     cluster = up(SMALL)
     cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
@@ -766,6 +771,7 @@ def test_one_readers_cursors_cannot_take_a_coordinators_memory(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_answers_that_one_reader_leaves_unread_cannot_take_a_coordinators_memory(up):
     cluster = up(SMALL)
     cluster.load("t", "SELECT i AS id FROM range(100000) r(i)")
@@ -855,6 +861,7 @@ def test_S29_no_other_small_parameter_takes_a_coordinators_memory(up, upload):
 
 @pytest.mark.apart
 @pytest.mark.parametrize("size", [1_000_000, 2_000_000, 4_000_000])
+@pytest.mark.usefixtures("five_cores")
 def test_S33_no_way_in_cuts_long_statements_into_more_tokens_than_there_is_room_for(up, size):
     cluster = up(SMALL)
     sql, reader = "SELECT 1" + "," * size, cluster.tokens["reader"]
@@ -878,6 +885,7 @@ def test_S33_no_way_in_cuts_long_statements_into_more_tokens_than_there_is_room_
 
 @pytest.mark.apart
 @pytest.mark.parametrize("way", ["/v1/export", "/v1/query", "unfinished message", "prepared statements"])
+@pytest.mark.usefixtures("five_cores")
 def test_one_readers_unfinished_requests_cannot_take_a_coordinators_memory(up, way):
     def message(kind, body, missing=0):
         return kind + struct.pack(">I", len(body) + missing + 4) + body
@@ -904,6 +912,7 @@ def test_one_readers_unfinished_requests_cannot_take_a_coordinators_memory(up, w
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_S39_strangers_with_hundreds_of_short_headers_cannot_take_a_coordinators_memory(up):
     def frame(kind, flags, stream, body):
         return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
@@ -922,6 +931,7 @@ def test_S39_strangers_with_hundreds_of_short_headers_cannot_take_a_coordinators
 
 @pytest.mark.apart
 @pytest.mark.parametrize("clients, streams", [(4000, 6), (128, 190)])
+@pytest.mark.usefixtures("five_cores")
 def test_strangers_with_trailers_cannot_take_a_coordinators_memory(up, clients, streams):
     def frame(kind, flags, stream, body):
         return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body

@@ -73,6 +73,7 @@ def test_a_damaged_spill_of_a_sort_changes_no_answer(up):
     check_under_damage(cluster, "worker-0", "fd", flip_bits, sql)
 
 
+@pytest.mark.usefixtures("five_cores")
 def test_damage_to_rows_that_a_coordinator_is_gathering_changes_no_answer(up):
     cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=1024")
     cluster.load("a", ROWS.format(4_000_000), "--shard-key id")
@@ -123,6 +124,7 @@ def flip_last_bits(file, size):
 
 
 @pytest.mark.parametrize("read", [over_json, over_arrow, by_export, by_cursor])
+@pytest.mark.usefixtures("five_cores")
 def test_damage_to_a_large_answer_while_it_is_sent_changes_no_answer(up, read):
     """The coordinator sends its files as fast as its client reads. The answer may break off, but is never another."""
     cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=1024")

@@ -144,6 +144,7 @@ def test_Q06_not_in_a_subquery_with_a_null_passes_nothing_beside_another_in(up):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
     """COUNT(DISTINCT text) by 30,000 groups is answered, and no node with --memory=512 grows beyond that."""
     cluster = up(f"{FLAGS} --worker-flag=--memory=512 --coordinator-flag=--memory=512")

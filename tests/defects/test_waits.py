@@ -218,6 +218,7 @@ def test_a_round_that_has_waited_for_its_client_is_not_sent_in_an_outage(up):
     assert [update, *updates][-1]["state"] == "exact"
 
 
+@pytest.mark.usefixtures("five_cores")
 def test_P06_a_sort_in_small_batches_is_not_charged_for_its_texts_many_times(up):
     """A query that lengthens a text has batches of few rows."""
     cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=512 --coordinator-flag=--exact-memory=8")

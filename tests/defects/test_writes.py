@@ -461,6 +461,7 @@ def test_no_table_has_a_name_that_a_backup_cannot_keep(up, name):
 
 
 @pytest.mark.apart
+@pytest.mark.usefixtures("five_cores")
 def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
     cluster = up("--workers 1 --partitions 1 --worker-flag=--memory=512")
     rows = "SELECT range AS id, repeat(md5(range::VARCHAR), 32) AS body FROM range(500000)"
@@ -493,6 +494,7 @@ def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
 
 @pytest.mark.apart
 @pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.usefixtures("five_cores")
 def test_small_workers_merge_and_copy_a_table_of_long_texts(up, workers):
     """Alone, a worker is asked for rows by the coordinator. Two run the scan themselves."""
     cluster = up(f"--workers {workers} --partitions {workers} --worker-flag=--memory=512")
