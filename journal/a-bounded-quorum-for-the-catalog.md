@@ -25,3 +25,6 @@ With a third of the machines lost at once it happens about one time in six, and 
 Three scenarios of the fault suite ran once, on seed 1, side by side on four cores of a machine with a load average over 110, and on a barely optimised build.
 `outgrown_catalog` and `replacement` had no violation. `outages` failed `reaches_exact` once: a shuffled join had read 69% when its 60 s were up, of which it had waited
 about 20 s in outages. It was still advancing, and no coordinator had logged a wait for its quorum. It was not run again.
+
+**A second try** killed members of an eleven-worker cluster under writes, put back an old or empty catalog with no marks, and started the stale workers first. No read lacked an acknowledged
+change. But some runs [stopped on a change that had never been acknowledged](bugs/a-fork-by-an-unacknowledged-change.md).
