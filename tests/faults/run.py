@@ -36,6 +36,7 @@ import rush
 import storm
 import stragglers
 import strangers
+import texts
 from cluster import shell
 from faults import meanwhile
 from judge import judge
@@ -68,6 +69,7 @@ SCENARIOS = {
     "long_loads": long_loads.run,
     "nested": nested.run,
     "growth": growth.run,
+    "texts": texts.run,
     "projections": projections.run,
     "cancels": partial(cancels.run, layout="fixed"),
     "cancels_auto": partial(cancels.run, layout="auto"),

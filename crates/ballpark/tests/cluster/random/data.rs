@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 
-use super::Dice;
+use super::{Dice, Theme};
 use crate::harness::Harness;
 
 pub const TABLES: [&str; 3] = ["big", "mid", "tiny"];
@@ -15,6 +15,8 @@ pub const ANY_SIZES: [&[usize]; 3] =
     [&[2000, 30_000, 270_000, 360_000], &[300, 5000, 40_000, 320_000], &[1, 40, 400]];
 /// Enough for a plan to have several streams, on several workers.
 pub const LARGE_SIZES: [&[usize]; 3] = [&[70_000, 270_000], &[5000, 60_000], &[40, 400]];
+/// The names of `big` repeat often enough to be stored as codes.
+pub const REPEATING_SIZES: [&[usize]; 3] = [&[300_000], &[5000], &[40, 400]];
 pub const SMALL_SIZES: [&[usize]; 3] = [&[500, 3000], &[300, 1000], &[1, 40]];
 
 pub fn load(harness: &Harness, dice: &Dice, sizes: &[&[usize]; 3]) -> Result<()> {
@@ -65,10 +67,7 @@ impl Columns<'_> {
         let columns = [
             ("k", format!("{}::{}", self.key(mid_rows + mid_rows / 5), integer())),
             ("j", format!("{}::{}", self.key(tiny_rows + 3), dice.pick(&["SMALLINT", "INTEGER"]))),
-            (
-                "name",
-                format!("'{}' || {}", dice.pick(&["n", "n", "n", "a long name, nº "]), self.key(mid_rows)),
-            ),
+            ("name", format!("'{}' || {}", self.name_prefix(), self.key(mid_rows))),
             ("kind", format!("['red', 'green', '', 'a rather long kind', 'Blue'][1 + {}]", self.key(5))),
             ("flag", format!("{} < 0.3", self.uniform())),
             ("n", format!("({} - 20)::{}", self.key(120), integer())),
@@ -83,6 +82,15 @@ impl Columns<'_> {
             format!("CASE WHEN {} >= {nulls} THEN {value} END AS {name}", self.uniform())
         });
         format!("SELECT i::{} AS id, {} FROM range({rows}) r(i)", integer(), columns.join(", "))
+    }
+
+    fn name_prefix(&self) -> String {
+        const LONG: &str = "a long name, nº ";
+        if self.dice.theme == Theme::Texts {
+            LONG.repeat(8)
+        } else {
+            self.dice.pick(&["n", "n", "n", LONG]).into()
+        }
     }
 
     /// Whole numbers below `n`: even, Zipf, with one hot value, or in runs.

@@ -1,7 +1,7 @@
 //! Random expressions over the tables in scope. They keep clear of what SQL leaves open, such as the order
 //! in which doubles are added, so that any difference from DuckDB is a bug.
 
-use super::Dice;
+use super::{Dice, Theme};
 
 pub struct Scope<'a> {
     pub dice: &'a Dice,
@@ -52,6 +52,17 @@ impl Scope<'_> {
         }
     }
 
+    /// A stored text, or one that is computed from one column.
+    fn text(&self) -> String {
+        let stored = self.column(&["name", "name", "kind"]);
+        match self.dice.below(8) {
+            0 => format!("right({stored}, {})", 1 + self.dice.below(2)),
+            1 => format!("{}({stored}, '')", self.dice.pick(&["COALESCE", "NULLIF"])),
+            2 => format!("CAST({} AS VARCHAR)", self.column(&["k", "j", "n", "flag", "day"])),
+            _ => stored,
+        }
+    }
+
     pub fn comparison(&self) -> &'static str {
         self.dice.pick(&["<", "<=", ">", ">=", "<>"])
     }
@@ -60,6 +71,10 @@ impl Scope<'_> {
         let (dice, versus) = (self.dice, self.comparison());
         let not = dice.pick(&["", "", "NOT "]);
         match dice.below(17) {
+            _ if dice.theme == Theme::Texts && dice.one_in(2) => {
+                let test = dice.pick(&["LIKE '%1'", "LIKE '%2%'", "IS NULL", "IS DISTINCT FROM ''"]);
+                format!("{not}({} {test})", self.text())
+            }
             0 | 1 => format!("{} {versus} {}", self.column(&["day", "moment"]), self.date()),
             2 => format!(
                 "{} {not}BETWEEN {} AND {}",
@@ -109,6 +124,7 @@ impl Scope<'_> {
     pub fn group_key(&self) -> String {
         let (dice, time) = (self.dice, self.column(&["day", "moment"]));
         match dice.below(12) {
+            _ if dice.theme == Theme::Texts && !dice.one_in(3) => self.text(),
             0 => format!("CAST(date_trunc('{}', {time}) AS DATE)", dice.pick(&["week", "month", "quarter"])),
             1 => format!("EXTRACT({} FROM {time})", dice.pick(&["year", "month", "dow"])),
             2 => format!("{} % {}", self.column(&["k", "n", "id"]), dice.pick(&[2, 7, 100])),

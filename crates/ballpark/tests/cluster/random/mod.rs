@@ -3,6 +3,7 @@
 //! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
 //! other worlds than the usual few, `FLAT=0` asks only the nested ones, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 //! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
+//! In a world of *texts* the names are long and often repeated, and most queries filter or group by them.
 //! A *changing* world has queries that are composed of any steps, and large tables if its seed is even.
 //! Between them rows are deleted, the partitions
 //! grow and projections come and go, and some are resumed. `COMPOSED=1000` asks so many in each.
@@ -49,11 +50,27 @@ const MOST_SEEDS: u32 = 60;
 /// A seeded source of choices that can be used twice in one expression.
 struct Dice {
     random: RefCell<StdRng>,
-    /// Most joins are then of a row to its one partner.
-    is_projected: bool,
+    theme: Theme,
+}
+
+/// What a world's tables and queries favour.
+#[derive(Clone, Copy, PartialEq)]
+enum Theme {
+    Anything,
+    /// Most joins are of a row to its one partner.
+    Projections,
+    Texts,
 }
 
 impl Dice {
+    fn new(seed: u64, theme: Theme) -> Self {
+        Self { random: StdRng::seed_from_u64(seed).into(), theme }
+    }
+
+    fn is_projected(&self) -> bool {
+        self.theme == Theme::Projections
+    }
+
     fn below(&self, n: usize) -> usize {
         self.random.borrow_mut().random_range(0..n)
     }
@@ -91,12 +108,17 @@ impl Tally {
 
 #[test]
 fn random_queries_equal_duckdb() -> Result<()> {
-    explore_all("0..4", |seed, tally| explore(seed, false, tally)).map(drop)
+    explore_all("0..4", |seed, tally| explore(seed, Theme::Anything, tally)).map(drop)
+}
+
+#[test]
+fn random_queries_of_texts_equal_duckdb() -> Result<()> {
+    explore_all("0..1", |seed, tally| explore(seed, Theme::Texts, tally)).map(drop)
 }
 
 #[test]
 fn random_queries_of_projections_equal_duckdb() -> Result<()> {
-    let tally = explore_all("0..1", |seed, tally| explore(seed, true, tally))?;
+    let tally = explore_all("0..1", |seed, tally| explore(seed, Theme::Projections, tally))?;
     ensure!(env::var("SQL").is_ok() || tally.projected > tally.equal / 4, "{tally:?}");
     Ok(())
 }
@@ -129,12 +151,17 @@ fn explore_all(usual_worlds: &str, explore: fn(u64, &mut Tally) -> Result<()>) -
     Ok(tally)
 }
 
-fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
-    let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected };
+fn explore(seed: u64, theme: Theme, tally: &mut Tally) -> Result<()> {
+    let dice = Dice::new(seed, theme);
     let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
-    let harness = start(workers, partitions)?;
-    data::load(&harness, &dice, &data::ANY_SIZES)?;
-    if is_projected {
+    // Only a large segment has a large dictionary.
+    let harness = start(workers, if theme == Theme::Texts { partitions / 4 } else { partitions })?;
+    data::load(
+        &harness,
+        &dice,
+        if theme == Theme::Texts { &data::REPEATING_SIZES } else { &data::ANY_SIZES },
+    )?;
+    if dice.is_projected() {
         projections::create(&harness, &dice)?;
     }
     let queries = match env::var("SQL") {
@@ -147,7 +174,7 @@ fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
         }
     };
     for (number, sql) in (1..).zip(queries) {
-        if is_projected && number % QUERIES_BETWEEN_CHANGES == 0 {
+        if dice.is_projected() && number % QUERIES_BETWEEN_CHANGES == 0 {
             projections::change(&harness, &dice)?;
         }
         ask(&harness, &dice, &sql, false, tally)?;
@@ -156,7 +183,7 @@ fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
 }
 
 fn explore_changing(seed: u64, tally: &mut Tally) -> Result<()> {
-    let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected: false };
+    let dice = Dice::new(seed, Theme::Anything);
     let partitions = dice.pick(&[2, 8]);
     let harness = start(dice.pick(&[2, 3]), partitions)?;
     data::load(
@@ -208,7 +235,7 @@ fn ask(harness: &Harness, dice: &Dice, sql: &str, resumes: bool, tally: &mut Tal
             tally.equal += 1;
             tally.estimated += usize::from(estimated);
             tally.projected +=
-                usize::from(dice.is_projected && explain(harness, sql).contains("from projection"));
+                usize::from(dice.is_projected() && explain(harness, sql).contains("from projection"));
         }
         Err(error) if error.is::<DuckDbError>() => {
             tally.unjudged += 1;

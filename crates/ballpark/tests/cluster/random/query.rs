@@ -102,7 +102,7 @@ impl Sources {
 
     fn join(&mut self, dice: &Dice, alias: &str, commas: bool) {
         let (table, partner, new) = (dice.pick(&TABLES), dice.pick(&self.aliases), alias.to_owned());
-        let (table, keys) = match (dice.is_projected && !dice.one_in(4)).then(|| dice.pick(&REFERENCES)) {
+        let (table, keys) = match (dice.is_projected() && !dice.one_in(4)).then(|| dice.pick(&REFERENCES)) {
             Some((key, table)) => (table, format!("{partner}.{key} = {alias}.id")),
             None => (table, equal_keys(dice, &partner, alias)),
         };
