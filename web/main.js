@@ -11,7 +11,7 @@ import { Grid } from './grid.js';
 import { remember } from './history.js';
 import { Plot } from './plot.js';
 import { Saved } from './saved.js';
-import { askToSignIn, takeFromAddress, wireSession } from './session.js';
+import { askToSignIn, expireLink, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar } from './sidebar.js';
 import { Trail } from './trail.js';
 import { announce, drawVerdict } from './verdict.js';
@@ -170,6 +170,7 @@ function showPage(name) {
 async function share() {
   const link = { sql: editor.text, until: byId('until').value, largest: byId('largest').value };
   history.replaceState(null, '', `#${new URLSearchParams(link)}`);
+  expireLink();
   toast((await copy(location.href)) ? 'Link copied.' : 'The link is in the address bar.');
 }
 
@@ -197,6 +198,7 @@ function toast(text) {
 
 function openLink() {
   takeFromAddress();
+  expireLink();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('sql')) editor.text = link.get('sql');
   byId('until').value = link.get('until') ?? '';

@@ -7,10 +7,22 @@ import { forgetHistory } from './history.js';
 /** Why the provider's sign-in failed, until it has been shown. */
 let refusal = '';
 
+const signOuts = () => Number(sessionStorage.getItem('signOuts'));
+
+/** A page cannot erase what Back returns to. So each address is stamped, and loses its link if a sign-out came since. */
+export function expireLink() {
+  const isStale = history.state && history.state.signOuts < signOuts();
+  history.replaceState({ signOuts: signOuts() }, '', isStale ? location.pathname : location.href);
+}
+
 export function wireSession(onSignIn) {
+  // Back can also bring a whole page out of the browser's cache, with its editor and its result.
+  const signOutsAtLoad = signOuts();
+  addEventListener('pageshow', () => signOuts() !== signOutsAtLoad && location.reload());
   byId('sign-out').onclick = () => {
     api.setToken('');
     forgetHistory();
+    sessionStorage.setItem('signOuts', signOuts() + 1);
     // A link that was copied has left its SQL in the address.
     history.replaceState(null, '', location.pathname);
     location.reload();

@@ -140,6 +140,23 @@ def test_signing_out_leaves_no_sql_in_the_browser(page, cluster):
     assert "secret" not in page.content() + page.url + page.evaluate("JSON.stringify([localStorage, sessionStorage])")
 
 
+@pytest.mark.parametrize("later", ["/#sql=SELECT+1", "/?again"], ids=["same_page", "new_page"])
+def test_back_shows_no_link_that_was_opened_before_signing_out(page, cluster, later):
+    link = f"{cluster.urls[0]}/#sql=SELECT+secret"
+    page.goto(link)
+    expect(page.get_by_label("SQL")).to_contain_text("secret")
+    page.goto(cluster.urls[0] + later)
+    expect(page.locator("#tables")).to_contain_text("sales")
+    page.get_by_text("Sign out").click()
+    sign_in(page, cluster, "next")
+    page.go_back()
+    expect(page).to_have_url(f"{cluster.urls[0]}/")
+    expect(page.locator("#me")).to_have_text("next")
+    assert "secret" not in page.content()
+    page.goto(link)
+    expect(page.get_by_label("SQL")).to_contain_text("secret")
+
+
 def test_whoever_signs_in_after_a_token_has_expired_sees_no_sql_of_the_last_user(page, cluster):
     run(page, "SELECT 'secret'")
     expect(page.locator("#history")).to_contain_text("secret")
