@@ -18,5 +18,7 @@ an admin had deleted before a `GRANT`. So any change of grants fails the next qu
 
 The same trial found that a dozen settings which change nothing here were refused, such as `enable_seqscan` and `TIME ZONE 'GMT+00:00'`. They are accepted.
 
-**Not fixed.** JDBC's `getTimestamp` reads `now()` in the JVM's zone, nine hours off in Tokyo, because every timestamp is sent as one without a zone.
-Sending instants as `timestamptz` needs a type that plans and stored columns do not have. `getObject` with `OffsetDateTime` is right.
+**Instants in JDBC.** `getTimestamp` read `now()` in the JVM's zone, nine hours off in Tokyo, because every timestamp was sent without a zone.
+Plans and stored columns have no `timestamptz`, so the instants are found in the text of the outermost select list, and sent with `+00:00`.
+That is done only for JDBC outside UTC: other clients read them rightly, and Python programs would break on comparing aware with naive times.
+An instant from a table or a subquery still needs a cast, until plans have the type.

@@ -173,7 +173,7 @@ def test_N03_a_statement_timeout_stops_a_query_and_lifts_no_admins_limit(up):
     cluster.sql("ALTER USER reader SET statement_timeout = '300ms'")
     cluster.pause("worker-0")
     with connect(cluster, password=cluster.tokens["reader"]) as db:
-        for asked, limit in [("100", "100ms"), ("'1h'", "300ms"), ("0", "300ms")]:
+        for asked, limit in [("100", "100ms"), ("'1h'", "300ms"), ("'1d'", "300ms"), ("0", "300ms")]:
             db.execute(f"SET statement_timeout = {asked}")
             with pytest.raises(errors.QueryCanceled, match=f"limit of {limit}"):
                 db.execute("SELECT SUM(n) FROM events")

@@ -86,14 +86,26 @@ public class Read {
         var rows = connection.createStatement().executeQuery("SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00'");
         rows.next();
         System.out.print(rows.getTimestamp(1).toInstant());
+        var prepared = connection.prepareStatement("SELECT now(), *, TIMESTAMP '2026-01-01 12:00:00' AS wall, "
+            + "now() - INTERVAL '1 day' AS earlier, ? AS sent FROM depots");
+        var sent = java.time.OffsetDateTime.parse("2026-01-01T12:00:00+02:00");
+        prepared.setObject(1, sent);
+        // The driver asks for binary values from the sixth run on.
+        for (int run = 0; run < 8; run++) {
+            (rows = prepared.executeQuery()).next();
+            long now = rows.getTimestamp(1).getTime();
+            assert Math.abs(now - System.currentTimeMillis()) < 3_600_000;
+            assert now - rows.getTimestamp("earlier").getTime() == 86_400_000;
+            assert rows.getTimestamp("wall").toString().equals("2026-01-01 12:00:00.0");
+            assert rows.getTimestamp("sent").toInstant().equals(sent.toInstant());
+        }
     }
 }"""
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_jdbc_outside_utc_reads_an_instant_as_that_instant(cluster, tmp_path):
     (program := tmp_path / "Read.java").write_text(READ_INSTANT)
-    java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
+    java = ["java", "-ea", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
     url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
     assert subprocess.check_output([*java, url, cluster.token], text=True) == "2026-01-01T12:00:00Z"
 

@@ -67,5 +67,6 @@ pub use query::{Typed, logical_types};
 pub use repeats::repeats_as;
 pub use scalar::{Scalar, widen};
 pub use substitute::{constants, substitute};
+pub use times::instant_columns;
 pub use unsupported::require_unrounded_constants;
 pub use views::{changed_views, may_name, names_in, require_writable};

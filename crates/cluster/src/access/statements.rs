@@ -167,7 +167,7 @@ pub fn read(setting: Setting, text: &str) -> Result<f64> {
             (scaled(&[("", 1.0)]).filter(|count| count.fract() == 0.0), "a whole number, or off")
         }
         Setting::StatementTimeout => {
-            let seconds = scaled(&[("ms", 0.001), ("s", 1.0), ("min", 60.0), ("h", 3600.0)]);
+            let seconds = scaled(&[("ms", 0.001), ("s", 1.0), ("min", 60.0), ("h", 3600.0), ("d", 86_400.0)]);
             (
                 seconds.filter(|seconds| (0.001..1e9).contains(seconds)),
                 "a time like '30s', '5min' or '1h', or off",

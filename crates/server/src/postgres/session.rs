@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_cluster::{Caller, Cancellation, SnapshotId, Unread};
 use ballpark_error::{Error, Result};
 use pgwire::messages::response::TransactionStatus;
@@ -11,7 +11,7 @@ use pgwire::messages::response::TransactionStatus;
 use super::command::Command;
 use super::settings::{Assignment, Isolation, Modes, Settings};
 use super::transaction::Transaction;
-use super::{copy, pg_catalog};
+use super::{copy, pg_catalog, values};
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
 use crate::precision::{Precision, unknown_setting};
@@ -144,7 +144,8 @@ impl Session {
             Command::Show(column) | Command::SetConfig { column, .. } => one_text(&column, "")?.schema(),
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
-                self.gateway.describe(sql, self.precision(&caller)?, &caller).await?
+                let schema = self.gateway.describe(sql, self.precision(&caller)?, &caller).await?;
+                self.for_client(RecordBatch::new_empty(schema), sql)?.schema()
             }
             _ => return Ok(None),
         };
@@ -239,7 +240,7 @@ impl Session {
                 };
                 match whole {
                     Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
-                        Reply { notice, unread: Some(unread), ..Reply::rows(rows) }
+                        Reply { notice, unread: Some(unread), ..Reply::rows(self.for_client(rows, sql)?) }
                     }
                     Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
                         "INSERT" => format!("INSERT 0 {rows}"),
@@ -250,6 +251,16 @@ impl Session {
                 }
             }
         })
+    }
+
+    /// A client outside UTC would misread an instant that came without a zone.
+    fn for_client(&self, rows: RecordBatch, sql: &str) -> Result<RecordBatch> {
+        let has_times = rows.columns().iter().any(|it| matches!(it.data_type(), DataType::Timestamp(..)));
+        if self.settings.has_local_client && has_times {
+            values::with_zoned_instants(&rows, sql)
+        } else {
+            Ok(rows)
+        }
     }
 
     /// `None` for the newest.

@@ -130,6 +130,8 @@ pub struct Settings {
     startup: BTreeMap<String, String>,
     session: BTreeMap<String, Option<String>>,
     local: BTreeMap<String, Option<String>>,
+    /// Whether the client takes a timestamp with no zone for a time outside UTC, as JDBC does on such a machine.
+    pub has_local_client: bool,
 }
 
 impl Settings {
@@ -150,7 +152,8 @@ impl Settings {
             _ => !name.starts_with("_pq_."),
         };
         let others = parameters.iter().filter(|(name, _)| is_setting(name));
-        let mut settings = Self::default();
+        let has_local_client = is_jdbc && parameters.get("TimeZone").is_some_and(|zone| !is_utc(zone));
+        let mut settings = Self { has_local_client, ..Self::default() };
         for (name, value) in options.chain(others.map(|(name, value)| (name.clone(), value.as_str()))) {
             // No transaction has begun, so its mode can only be meant as the default.
             let name = name.to_lowercase();

@@ -32,12 +32,26 @@ pub fn pg_type(kind: &DataType) -> (Type, i32) {
         DataType::Float64 => Type::FLOAT8,
         DataType::Date32 => Type::DATE,
         DataType::Timestamp(_, None) => Type::TIMESTAMP,
+        DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
         DataType::Decimal128(digits, scale @ 0..) => {
             return (Type::NUMERIC, (i32::from(*digits) << 16 | i32::from(*scale)) + 4);
         }
         _ => Type::TEXT,
     };
     (plain, -1)
+}
+
+/// The answer to `sql`, with a zone on the timestamps that are instants.
+pub fn with_zoned_instants(rows: &RecordBatch, sql: &str) -> Result<RecordBatch> {
+    let mut columns = rows.columns().to_vec();
+    for at in ballpark_sql::instant_columns(sql, columns.len()) {
+        if let DataType::Timestamp(unit, None) = *columns[at].data_type() {
+            // A cast from a timestamp would go through the calendar, which has no infinity.
+            let counts = cast(&columns[at], &DataType::Int64)?;
+            columns[at] = cast(&counts, &DataType::Timestamp(unit, Some("+00:00".into())))?;
+        }
+    }
+    Ok(RecordBatch::try_from_iter(rows.schema_ref().fields().iter().map(|it| it.name()).zip(columns))?)
 }
 
 /// A message gives no format, or one for all values, or one for each.
@@ -109,8 +123,10 @@ pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
 type Encode<'a> = Box<dyn Fn(usize) -> Result<Vec<u8>> + 'a>;
 
 fn textual(array: &ArrayRef) -> Result<Encode<'_>> {
-    let text =
-        cells::texts(array, &FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")))?;
+    let options = FormatOptions::new()
+        .with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"))
+        .with_timestamp_tz_format(Some("%Y-%m-%d %H:%M:%S%.f%:z"));
+    let text = cells::texts(array, &options)?;
     Ok(match array.data_type() {
         DataType::Boolean => Box::new(|row| Ok(if array.as_boolean().value(row) { "t" } else { "f" }.into())),
         kind if kind.is_floating() => Box::new(move |row| Ok(text(row)?.replace("inf", "Infinity").into())),
@@ -145,7 +161,7 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
             };
             Ok(days.to_be_bytes().into())
         }),
-        Type::TIMESTAMP => {
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let micros = cast(array, &DataType::Timestamp(TimeUnit::Microsecond, None))?;
             let micros = micros.as_primitive::<TimestampMicrosecondType>().clone();
             Box::new(move |row| {
