@@ -33,7 +33,7 @@ Comparing each row with the one above, to find subtotals, took about 14% more CP
 by row, which was expected to be faster than stepping through them, took about 45% more, and was taken back. A second series gave 956 against 1056 ms, and 671 against 716 ms.
 Three later savings have not been measured: only one field is looked at in a row that starts with a running id, and two checks of dates and times are shorter.
 
-**What cannot be told.** A subtotal with no label, or with one beyond the fourth field, is noticed only as the last row. Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
+**What cannot be told.** A subtotal with no label, or with one beyond the fourth field, is noticed only as the first or last row. Serial numbers of days in a new column whose name suggests no date are numbers like any other. So is a column of only `1.200` and
 `950` in a file with commas or tabs. A table does not record its notation, so each load must show or be told it again.
 
 **What a second check found.** It loaded about 80 files with this version and the last release, into new tables and old ones.
@@ -42,6 +42,15 @@ Three later savings have not been measured: only one field is looked at in a row
   with commas made `1.250` in the next column 1250. Other columns therefore settle a separator only where the delimiter agrees.
 - `-087.6` was refused as a code, and a column of `(212)` became negative.
 - `Total for Alder`, pandas' `All`, a total that is a cent off, and totals above an `Average` counted as data. Some more dates and currencies stayed text.
-- Left as they are: the versions `"1.10"` and `2024.1.3` are a number and a date.
+- The versions `"1.10"` and `2024.1.3` became a number and a date. No value tells `"1.10"` from a price, and as text prices sort wrongly, so such a
+  column is refused unless its name says that it has versions. Only the surveyed rows are judged.
+- `First name,` passed for a title when the first row had only texts. A line of the table's width directly above it is refused.
+- Any word such as `due` or `shipped` made a name suggest serial dates, so `amount_due` was refused. The name must end, or begin, as a date's does.
+- `**Total**`, a total on top, and one under a single row counted as data. The first row is judged like the last, in a file that fits one batch.
+  A ranking such as 500, 300, 150, 50 adds up by chance, so a round first number with no label needs six terms.
+- Trimming split `'Oslo'` from the `' Oslo'` that the last release had stored. A table does not record how it was loaded, and refusing every padded
+  append would refuse tables of this release too. So the command asks the table for one padded text, at the cost of a scan that `--trim-spaces` spares.
+- encoding_rs_io can only replace invalid bytes with U+FFFD. Refusing that character would refuse UTF-16 files that really have it, so the loader drives
+  encoding_rs itself, and passes a fault on as invalid UTF-8, for which the readers already name the row.
 
 **Tests.** crates/lake/tests/files/as_saved.rs and tests/defects/test_files_as_saved.py.

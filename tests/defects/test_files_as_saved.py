@@ -52,6 +52,20 @@ def test_a_label_with_and_without_spaces_is_refused(cluster, tmp_path):
         assert cluster.sql(f"SELECT COUNT(DISTINCT carrier) FROM spaces_{trim}") == [[carriers]]
 
 
+def test_V13_trimmed_texts_are_not_appended_to_padded_ones(cluster, tmp_path):
+    file = write(tmp_path / "a.csv", "n, city\n1, Oslo\n2, Rome\n")
+    cluster.run("load", "padded", file, "--trim-spaces", "no")
+    assert "--trim-spaces no" in refusal(cluster, "load", "padded", file)
+    write(tmp_path / "b.csv", file.read_text())
+    assert "--trim-spaces no" in refusal(cluster, "sync", "padded", tmp_path)
+    cluster.run("load", "padded", file, "--trim-spaces", "no")
+    cities = "SELECT city, COUNT(*) FROM padded GROUP BY 1 ORDER BY 1"
+    assert cluster.sql(cities) == [[" Oslo", 2], [" Rome", 2]]
+    cluster.run("load", "padded", file, "--replace")
+    cluster.run("load", "padded", file)
+    assert cluster.sql(cities) == [["Oslo", 2], ["Rome", 2]]
+
+
 def test_workers_read_a_bucket_by_the_same_rules(up, store):
     s3, variables = store
     cluster = up("--workers 2", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)

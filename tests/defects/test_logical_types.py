@@ -166,3 +166,19 @@ def test_N16_a_float_column_rounds_a_fraction_but_changes_no_whole_part(cluster,
         (file := tmp_path / f"x{value}.csv").write_text(f"x\n{value}\n")
         assert (cluster.run("load", "floats", file, check=False).returncode == 0) == (value in kept), value
     assert count(cluster, "floats") == len(kept)
+
+
+def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
+    cluster.sql("CREATE TABLE singles (id INTEGER, n BIGINT, x FLOAT)")
+    cluster.sql("INSERT INTO singles VALUES (1, 16777217, 0.5), (2, 1, NULL)")
+    writes = ["UPDATE singles SET x = {}", "INSERT INTO singles (x) VALUES ({})", "INSERT INTO singles (x) SELECT {}"]
+    for write in writes:
+        for value in ["16777217", "'16777217'", "1.6777217e7", "-16777217.25", "1e-60"]:
+            assert "CAST(.. AS FLOAT)" in refusal(cluster, write.format(value)), (write, value)
+    assert "CAST(.. AS FLOAT)" in refusal(cluster, "UPDATE singles SET x = n")
+    assert cluster.sql("SELECT x FROM singles ORDER BY id") == [[0.5], [None]]
+    kept = ["0.1", "'NaN'", "NULL", "1e20", "3.4028235e38", "16777216.25", "CAST(16777217 AS FLOAT)"]
+    for value in kept:
+        for write in reversed(writes):
+            cluster.sql(write.format(value))
+    assert cluster.sql("SELECT x::BIGINT, COUNT(*) FROM singles GROUP BY 1") == [[16777216, 2 + 2 * len(kept)]]

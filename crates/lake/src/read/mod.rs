@@ -2,6 +2,7 @@
 
 mod calendar;
 pub(crate) mod csv;
+mod encoding;
 mod footer;
 pub(crate) mod json;
 pub(crate) mod nested;

@@ -5,10 +5,9 @@ use std::io::{BufRead, BufReader, Cursor, Read};
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::csv::RecordReader;
+use super::encoding::as_utf8;
 use super::json::ObjectCutter;
 use super::parquet::ParquetFile;
 use crate::object::Object;
@@ -16,7 +15,7 @@ use crate::{File, Format, Reading, bad_file};
 
 pub const START_BYTES: u64 = 1 << 16;
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-pub const NOT_UTF8: &str = "it is not UTF-8 text; if it is CSV or JSON in another encoding, name that, as in --encoding windows-1252";
+pub const NOT_UTF8: &str = "it is not UTF-8 text, or not in the encoding that was named; if it is CSV or JSON in another encoding, name that, as in --encoding windows-1252";
 const OTHER_KINDS: [(&[u8], &str); 10] = [
     (b"Obj\x01", "Avro"),
     (b"ARROW1", "Arrow IPC"),
@@ -45,14 +44,7 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
         [0x28, 0xb5, 0x2f, 0xfd, ..] => (Box::new(zstd::Decoder::new(object.reader(0))?), true),
         _ => (Box::new(object.reader(0)), false),
     };
-    // UTF-8 passes through unchecked here, so that a reader can name the row that is not.
-    let encoding = reading.options.text.encoding.as_ref().and_then(|it| Encoding::for_label(it.as_bytes()));
-    let mut stream = DecodeReaderBytesBuilder::new()
-        .encoding(encoding.filter(|&it| it != encoding_rs::UTF_8))
-        .bom_override(true)
-        .utf8_passthru(encoding.is_none_or(|it| it == encoding_rs::UTF_8))
-        .strip_bom(true)
-        .build(stream);
+    let mut stream = as_utf8(stream, reading.options.text.encoding.as_deref()).map_err(cut_short)?;
     let text = &start_of(&mut stream)?;
 
     let name = file.name().to_lowercase();

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
 use ballpark_error::Error;
+use ballpark_sql::dialect::outgrows_float;
 use ballpark_sql::type_name;
 
 use super::notation::{Amount, PERCENT, WrittenDate};
@@ -207,26 +208,6 @@ pub fn is_code(number: &str) -> bool {
         [b'+', digits @ ..] => !digits.is_empty() && digits.iter().all(u8::is_ascii_digit),
         _ => false,
     }
-}
-
-/// Whoever chose a FLOAT expects a fraction to be rounded, but not the whole part to change, nor a number to vanish.
-fn outgrows_float(number: &str, nearest: f32) -> bool {
-    let is_zero = |fraction: &str| fraction.bytes().all(|digit| digit == b'0');
-    let number =
-        number.split_once('.').filter(|(_, fraction)| is_zero(fraction)).map_or(number, |(whole, _)| whole);
-    if let Ok(whole) = number.parse::<i128>() {
-        return whole != nearest as i128 && number != nearest.to_string();
-    }
-    let Some(written) = double(number) else { return false };
-    // A FLOAT that was printed with an exponent, such as 1e20, reads back the same to as many digits as it has.
-    let is_printed = || {
-        number.split_once(['e', 'E']).is_some_and(|(mantissa, _)| {
-            let digits =
-                mantissa.trim_matches(['-', '+', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
-            format!("{nearest:.*e}", digits.clamp(1, DOUBLE_DIGITS + 2) - 1).parse() == Ok(written)
-        })
-    };
-    (written - f64::from(nearest)).abs() > 0.5 && !is_printed() || nearest == 0.0 && written != 0.0
 }
 
 /// Arrow drops a time's tenth place and those after it.

@@ -9,29 +9,10 @@ use itertools::Itertools;
 
 use super::evidence::{Dates, Evidence, Numbers};
 use super::kind::{Kind, Sighting, refusal};
+use super::names::{is_named_like_a_date, is_named_like_a_version};
 use crate::options::{DateStyle, DecimalMark, TextOptions};
 use crate::read::notation::{Decimals, LEDGER_SIDES, Notation, PERCENT};
 use crate::read::values::{DATES_ADVICE, DECIMAL_ADVICE, PERCENT_ADVICE, TIMESTAMP};
-
-/// Words in a column's name that suggest a date.
-const DATE_WORDS: [&str; 16] = [
-    "date",
-    "day",
-    "datetime",
-    "timestamp",
-    "datum",
-    "fecha",
-    "at",
-    "on",
-    "due",
-    "created",
-    "updated",
-    "modified",
-    "ordered",
-    "shipped",
-    "delivered",
-    "posted",
-];
 
 /// What the flags say, and what all the columns of a load show together.
 pub struct Conventions<'a> {
@@ -68,18 +49,32 @@ impl<'a> Conventions<'a> {
 
     /// The type of a column that nothing else gives one, and why.
     pub fn choose(&self, name: &str, evidence: &Evidence) -> Result<(DataType, String)> {
-        let numbers = &evidence.numbers;
+        let Evidence { numbers, versions, .. } = evidence;
+        if let Some(seen) = versions.any().filter(|_| is_named_like_a_version(name)) {
+            return Ok((DataType::Utf8View, format!("{seen}, which is taken for a version")));
+        }
         let mark = if let Decimals::Known(mark) = self.decimals(numbers) { mark } else { DecimalMark::Point };
         if !evidence.has(Kind::Text) {
             self.require_one_mark(name, numbers)?;
         }
-        let (data_type, why) = evidence.tally(mark).choose(name)?;
+        let tally = evidence.tally(mark);
+        let (data_type, why) = tally.choose(name)?;
+        if let Some(seen) = versions.like_dates.any().filter(|seen| seen.count == evidence.count()) {
+            let advice = format!("give --type {name}=VARCHAR or --type {name}=DATE");
+            return Err(refusal(name, format!("{seen}, which may be a version or a date"), advice));
+        }
         if !data_type.is_numeric() {
             return Ok((data_type, why));
         }
         let as_number = format!("--type {name}={}", ballpark_sql::type_name(&data_type));
         if numbers.maybe_codes.count == evidence.count() {
             let why = format!("{}, which may be a code or an amount", numbers.maybe_codes);
+            return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
+        }
+        if let Some(seen) =
+            versions.changed_as_number().filter(|_| !tally.has_amounts && numbers.rewritten.count == 0)
+        {
+            let why = format!("{seen}, which may be a version or an amount");
             return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
         }
         if numbers.has_non_serial || !numbers.units.is_empty() || !is_named_like_a_date(name) {
@@ -245,9 +240,4 @@ fn marks_of(numbers: &Numbers) -> impl Iterator<Item = (DecimalMark, &Sighting)>
 fn orders_of(dates: &Dates) -> impl Iterator<Item = (DateStyle, &Sighting)> {
     let proofs = [(DateStyle::Dmy, &dates.only_day_first), (DateStyle::Mdy, &dates.only_month_first)];
     proofs.into_iter().filter(|(_, seen)| seen.count > 0)
-}
-
-fn is_named_like_a_date(name: &str) -> bool {
-    name.contains("Date")
-        || name.to_lowercase().split(|it: char| !it.is_alphabetic()).any(|word| DATE_WORDS.contains(&word))
 }

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::kind::{Kind, Sighting, Tally, Value, merge_each};
+use super::versions::Versions;
 use crate::Options;
 use crate::options::DecimalMark;
 use crate::read::notation::{Amount, LIKELY_SERIALS, WrittenDate, may_group_thousands};
@@ -37,6 +38,7 @@ pub struct Evidence {
     pub numbers: Numbers,
     pub dates: Dates,
     pub spaces: Spaces,
+    pub versions: Versions,
     nulls: BTreeMap<&'static str, Sighting>,
     /// Strings of JSON with nothing in them.
     blank: Sighting,
@@ -167,6 +169,9 @@ impl Evidence {
     fn add_plain_number(&mut self, kind: Kind, value: Value, syntax: Syntax) {
         let (numbers, text) = (&mut self.numbers, value.text);
         numbers.note_size(text);
+        if kind == Kind::Fraction && syntax == Syntax::JsonString {
+            self.versions.add_quoted_fraction(value);
+        }
         if kind == Kind::Integer
             || syntax == Syntax::JsonLiteral
             || kind != Kind::Fraction && !text.contains('.')
@@ -228,6 +233,7 @@ impl Evidence {
     fn add_date(&mut self, date: &WrittenDate, value: Value) {
         let kind = Kind::of(&date.iso_in_any_order());
         self.common.add(if kind == Kind::Text { Kind::Time } else { kind }, value.text, value);
+        self.versions.add_date(value);
         match (date.day_first, date.month_first) {
             _ if kind == Kind::Text => self.dates.unreadable.add(value),
             _ if date.has_short_year => self.dates.short_years.add(value),
@@ -240,7 +246,8 @@ impl Evidence {
 
     /// Adds what was seen in later rows.
     pub fn merge(&mut self, later: Self) {
-        let Self { common, numbers, dates, spaces, nulls, blank, has_lists, has_other_values } = self;
+        let Self { common, numbers, dates, spaces, versions, nulls, blank, has_lists, has_other_values } =
+            self;
         *has_lists |= later.has_lists;
         *has_other_values |= later.has_other_values;
         common.merge(&later.common);
@@ -263,6 +270,7 @@ impl Evidence {
         dates.short_years.merge(&later.dates.short_years);
         dates.unreadable.merge(&later.dates.unreadable);
         spaces.merge(&later.spaces);
+        versions.merge(&later.versions);
         merge_each(nulls, &later.nulls);
         blank.merge(&later.blank);
     }

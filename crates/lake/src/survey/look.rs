@@ -23,6 +23,8 @@ pub struct Look {
     pub empty_objects: IndexSet<String>,
     /// Whether CSV has rows of bare delimiters, which cannot be data.
     pub has_empty_rows: bool,
+    /// Whether CSV loses the spaces around its fields, though no flag says so.
+    pub trims_unasked: bool,
     /// What the user should be told of the lines that were left out.
     pub notes: Vec<String>,
 }
@@ -62,7 +64,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         }
     };
     let mut empty_objects = IndexSet::new();
-    let (mut has_empty_rows, mut notes) = (false, Vec::new());
+    let (mut has_empty_rows, mut trims_unasked, mut notes) = (false, false, Vec::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
         Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
         Opened::Csv(mut reader) => {
@@ -90,7 +92,8 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             notes.extend(reader.title.map(|title| {
                 format!("The lines above the header of {short_name} are left out, from {title:?} on.")
             }));
-            if reader.dialect.is_padded && reading.options.text.trim_spaces.is_none() {
+            trims_unasked = reader.dialect.is_padded && flags.trim_spaces.is_none();
+            if trims_unasked {
                 notes.push(format!(
                     "The spaces around the fields of {short_name} are left out; --trim-spaces no keeps them."
                 ));
@@ -121,7 +124,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             Ok(Shape::Json)
         }
     })?;
-    Ok(Look { shape, evidence, empty_objects, has_empty_rows, notes })
+    Ok(Look { shape, evidence, empty_objects, has_empty_rows, trims_unasked, notes })
 }
 
 /// A file with no header would lose its first row to the names of the columns.

@@ -9,6 +9,8 @@ mod evidence;
 mod fields;
 mod kind;
 mod look;
+mod names;
+mod versions;
 
 use std::sync::Arc;
 
@@ -53,6 +55,8 @@ pub struct Survey {
     pub remarks: Vec<(Field, String)>,
     /// What the user should be told of that which makes no column.
     pub notes: Vec<String>,
+    /// Whether a file loses the spaces around its fields, though no flag says so.
+    pub trims_unasked: bool,
 }
 
 /// All that was seen under one name.
@@ -110,6 +114,7 @@ pub fn survey(
         new_columns: Vec::new(),
         remarks: Vec::new(),
         notes: looks.iter().flat_map(|look| look.notes.clone()).take(MOST_NOTES).collect(),
+        trims_unasked: looks.iter().any(|look| look.trims_unasked),
     };
     let conventions = Conventions::new(seen.values().map(|seen| &seen.evidence), &options.text);
     for (name, seen) in seen.iter().sorted_by_key(|(_, seen)| !seen.is_stored) {

@@ -292,3 +292,86 @@ fn other_encodings_are_named_or_marked() {
     let marked: Vec<_> = "\u{feff}k\tx\r\nPeña\t1\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(read(marked, "", None).unwrap(), clean);
 }
+
+#[test]
+fn bytes_that_an_encoding_lacks_are_refused() {
+    let utf16 = |units: &[u16]| {
+        let all = "\u{feff}k,x\n1,a\n2,".encode_utf16().chain(units.iter().copied());
+        all.flat_map(u16::to_le_bytes).collect::<Vec<_>>()
+    };
+    for (file, flags) in [
+        (&b"k,x\n1,a\n2,\x82 \n"[..], "--encoding shift_jis"),
+        (b"k,x\n1,a\n2,\x82", "--encoding shift_jis"),
+        (b"{\"x\": \"a\"}\n{\"x\": \"\x82 \"}", "--encoding shift_jis"),
+        (b"\xef\xbb\xbfk,x\n1,a\n2,\xf1\n", "--encoding windows-1252"),
+        (&utf16(&[0xd800, 10]), ""),
+    ] {
+        let error = read(file, flags, None).unwrap_err();
+        assert!(error.message.contains("row 2") && error.message.contains("--encoding"), "{error}");
+    }
+    assert_eq!(as_text(&read(utf16(&[0xfffd]), "", None).unwrap()), "k,x\n1,a\n2,\u{fffd}\n");
+    let long = [&b"k\n"[..], &b"\x82\xa0\n".repeat(30_000)].concat();
+    assert!(
+        as_text(&read(long, "--encoding shift_jis", None).unwrap())
+            == format!("k\n{}", "あ\n".repeat(30_000))
+    );
+}
+
+#[test]
+fn a_header_with_one_name_is_not_dropped_as_a_title() {
+    for newline in ["\n", "\r\r\n"] {
+        let file = "First name,\nAda,unknown\nBo,5\nCy,6\n".replace('\n', newline);
+        assert_refused(&file, None, "--skip-lines 0");
+        let found = read(file, "--skip-lines 0 --null unknown", None).unwrap();
+        assert_eq!(as_text(&found), "First name,column1\nAda,~\nBo,5\nCy,6\n");
+    }
+}
+
+#[test]
+fn versions_become_neither_numbers_nor_dates() {
+    for values in ["1.1|1.10", "1.10|1.11", "2024.1|2024.10", "2024.1.3|2024.10.12"] {
+        let json =
+            |name| values.split('|').map(|it| format!("{{\"{name}\": \"{it}\"}}\n")).collect::<String>();
+        assert_refused(&json("x"), None, "--type x=VARCHAR");
+        for (name, flags) in [("x", "--type x=VARCHAR"), ("version", ""), ("appVersion", "")] {
+            let wanted = format!("{name}\n{}\n", values.replace('|', "\n"));
+            assert_eq!(as_text(&read(json(name), flags, None).unwrap()), wanted);
+        }
+    }
+    assert_refused("x\n2024.1.3\n", None, "--type x=DATE");
+    assert_same("x\n2024.1.3\n", "--type x=DATE", "x\n2024-01-03\n");
+    assert_same("x\n2024.01.03\n", "", "x\n2024-01-03\n");
+}
+
+#[test]
+fn amounts_of_the_size_of_serial_dates_are_numbers() {
+    for name in ["amount_due", "units_shipped", "cash_on_hand", "sales_per_day", "YearToDate", "day_rate"] {
+        let file = format!("{name}\n46293\n");
+        for flags in ["", "--dates serial"] {
+            assert_eq!(as_text(&read(&file, flags, None).unwrap()), file);
+        }
+    }
+    for name in ["due_date", "OrderDate", "date_of_sale"] {
+        assert_needs(&format!("{name}\n46293\n"), "--dates serial", &format!("{name}\n2026-09-28\n"));
+    }
+}
+
+#[test]
+fn totals_are_noticed_in_bold_on_top_and_under_one_row() {
+    for file in [
+        format!("{TABLE}**Total**,75,\n"),
+        TABLE.replace("Birch", "**Subtotal:**,10,1.5\nBirch"),
+        TABLE.replace("Alder", "Total for March,75,2.58\nAlder"),
+        TABLE.replace("Alder", "All carriers,75,\nAlder"),
+        TABLE.replace("Alder", "Whole fleet,75,7.75\nAlder"),
+    ] {
+        assert_needs(&file, "--totals skip", TABLE);
+    }
+    let one_row = "item,charge\nRent,950\n";
+    assert_needs(&format!("{one_row}Total due,950\n"), "--totals skip", one_row);
+    let ranking = "k,n\na,500\nb,300\nc,150\nd,50\n";
+    for data in [ranking, &format!("{one_row}Total Quality Freight,12\n"), "k,n\nTotal Gym,1\nTotal Gym,1\n"]
+    {
+        assert_eq!(as_text(&read(data, "", None).unwrap()), data);
+    }
+}

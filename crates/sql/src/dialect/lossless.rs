@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::array_value_to_string;
 use ballpark_error::Error;
 use datafusion::common::Result;
@@ -25,10 +25,12 @@ pub enum Lossless {
     Boolean,
     /// A DECIMAL that was declared with no precision, which in PostgreSQL rounds nothing.
     BareDecimal,
+    /// A FLOAT column, which may round a fraction and nothing else.
+    Float,
 }
 
 impl Lossless {
-    pub const ALL: [Self; 3] = [Self::Date, Self::Boolean, Self::BareDecimal];
+    pub const ALL: [Self; 4] = [Self::Date, Self::Boolean, Self::BareDecimal, Self::Float];
 
     /// The guard that a conversion to this type needs, if any.
     pub fn to(target: &DataType) -> Option<Self> {
@@ -40,6 +42,7 @@ impl Lossless {
             Self::Date => DataType::Date32,
             Self::Boolean => DataType::Boolean,
             Self::BareDecimal => BARE_DECIMAL,
+            Self::Float => DataType::Float32,
         }
     }
 
@@ -63,6 +66,14 @@ impl Lossless {
                 .as_primitive::<TimestampMicrosecondType>()
                 .iter()
                 .position(|it| it.is_some_and(is_within_a_day))
+        } else if self == Self::Float {
+            // Only numbers that are very large or very small need to be judged by their digits.
+            let safe = f64::from(f32::MIN_POSITIVE)..f64::from(1 << f32::MANTISSA_DIGITS);
+            let numbers = cast(values, &DataType::Float64)?;
+            numbers.as_primitive::<Float64Type>().iter().enumerate().position(|(row, number)| {
+                number.is_some_and(|it| it != 0.0 && !safe.contains(&it.abs()))
+                    && array_value_to_string(values, row).is_ok_and(|text| self.changes(&text))
+            })
         } else {
             let round_trip = cast(&cast(values, &self.target())?, of)?;
             distinct(values, &round_trip)?.values().set_indices().next()
@@ -77,11 +88,34 @@ impl Lossless {
                     .starts_with(|it: char| it.is_ascii_digit())
             }),
             Self::Boolean => false,
+            Self::Float => {
+                text.trim().parse().is_ok_and(|it: f32| it.is_finite() && outgrows_float(text.trim(), it))
+            }
             Self::BareDecimal => decimal(text)
                 .and_then(|number| digits(&number.data_type()))
                 .is_none_or(|(_, places)| places > BARE_PLACES as i32),
         }
     }
+}
+
+/// Whoever chose a FLOAT expects a fraction to be rounded, but not the whole part to change, nor a number to vanish.
+pub fn outgrows_float(number: &str, nearest: f32) -> bool {
+    let is_zero = |fraction: &str| fraction.bytes().all(|digit| digit == b'0');
+    let number =
+        number.split_once('.').filter(|(_, fraction)| is_zero(fraction)).map_or(number, |(whole, _)| whole);
+    if let Ok(whole) = number.parse::<i128>() {
+        return whole != nearest as i128 && number != nearest.to_string();
+    }
+    let Ok(written) = number.parse::<f64>() else { return false };
+    // A FLOAT that was printed with an exponent, such as 1e20, reads back the same to as many digits as it has.
+    let is_printed = || {
+        number.split_once(['e', 'E']).is_some_and(|(mantissa, _)| {
+            let digits =
+                mantissa.trim_matches(['-', '+', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
+            format!("{nearest:.*e}", digits.clamp(1, f64::DIGITS as usize + 2) - 1).parse() == Ok(written)
+        })
+    };
+    (written - f64::from(nearest)).abs() > 0.5 && !is_printed() || nearest == 0.0 && written != 0.0
 }
 
 impl Adapter {
@@ -106,6 +140,7 @@ impl ScalarUDFImpl for Lossless {
             Self::Date => "lossless_date",
             Self::Boolean => "lossless_boolean",
             Self::BareDecimal => "lossless_decimal",
+            Self::Float => "lossless_float",
         }
     }
 
@@ -126,6 +161,9 @@ impl ScalarUDFImpl for Lossless {
                 "has a time of day, which a DATE would lose; cast it to TIMESTAMP to keep that, or to DATE to drop it"
             }
             Self::Boolean => "is neither 0 nor 1; write a condition, as in x <> 0",
+            Self::Float => {
+                "would be another number as a FLOAT; declare the column DOUBLE, or round it with CAST(.. AS FLOAT)"
+            }
             Self::BareDecimal => {
                 "does not fit a DECIMAL or NUMERIC with no precision, which has 18 digits and three places; \
                  declare the column with more, as in DECIMAL(38, 9), or write ROUND(.., 3)"

@@ -72,7 +72,7 @@ pub use hyperbolic::Hyperbolic;
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
-pub use lossless::Lossless;
+pub use lossless::{Lossless, outgrows_float};
 pub use numbers::{follow_numbers, logical_types_of};
 use picks::Pick;
 pub use quantile::Quantile;

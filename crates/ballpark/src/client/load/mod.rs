@@ -13,11 +13,13 @@ use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
 use ballpark_sql::{column_type_name, quoted};
+use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
 
 pub use self::sync::{SyncOptions, sync};
 use super::connection::Client;
 use super::digits::thousands;
+use super::update::Query;
 use super::upload::Loaded;
 use crate::client::printable_lines;
 
@@ -230,9 +232,15 @@ impl Job<'_> {
         options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
-        let (listing, files) = (self.listing.clone(), self.files.clone());
-        let survey = move || ballpark_lake::survey(&listing, &files, &options, table.as_ref(), depth);
+        let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
+        let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
         let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
+        if let Some(table) = table
+            && survey.trims_unasked
+            && !matches!(self.replacing, Some(Replacing::All))
+        {
+            self.require_trimmed(&table).await?;
+        }
         let width = survey
             .remarks
             .iter()
@@ -246,6 +254,34 @@ impl Job<'_> {
         }
         survey.notes.iter().for_each(|note| (self.say)(note));
         Ok(survey)
+    }
+
+    /// A trimmed `'Oslo'` would make a second group beside a `' Oslo'` that an earlier load has stored.
+    async fn require_trimmed(&self, schema: &SchemaRef) -> Result<()> {
+        const ADVICE: &str =
+            "give --trim-spaces no to keep the file's spaces, or --trim-spaces yes to drop them";
+        let texts = schema.fields().iter().filter(|field| field.data_type().is_string());
+        let padded: Vec<_> =
+            texts.map(|it| format!("{0} LIKE ' %' OR {0} LIKE '% '", quoted(it.name()))).collect();
+        if padded.is_empty() {
+            return Ok(());
+        }
+        let table = &self.target.table;
+        let query =
+            Query::new(format!("SELECT 1 FROM {} WHERE {} LIMIT 1", quoted(table), padded.join(" OR ")));
+        let has_padded = self.client.query(query).try_fold(false, async |_, last| Ok(!last.rows.is_empty()));
+        match has_padded.await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(Error::user(
+                "bad_value",
+                format!(
+                    "the file has spaces around its fields, and so have texts in {table}, which trimmed ones would not equal; {ADVICE}"
+                ),
+            )),
+            Err(error) => {
+                Err(error.during(format!("looking for texts with spaces in {table} (instead, {ADVICE})")))
+            }
+        }
     }
 
     async fn load(&self, Survey { reading, new_columns, .. }: &Survey, id: &str) -> Result<Loaded> {

@@ -161,13 +161,15 @@ impl Sample {
             return Ok(0);
         }
 
-        // One word directly above the table may be the only name that a header has.
+        // Directly above the table, one word or a line of the table's width may be a header with only one name.
         let is_word =
             rows[first_filled].filled().all(|it| it.chars().all(|it| it.is_alphanumeric() || it == '_'));
-        let stands_apart = titles > 0 && (rows[titles - 1].is_blank() || rows[titles].follows_empty_line);
+        let may_be_header = is_word || rows[first_filled].cells.len() == width;
+        let follows_gap = table[0].follows_empty_line && !table[1].follows_empty_line;
+        let stands_apart = titles > 0 && (rows[titles - 1].is_blank() || follows_gap);
         let first_full = rows.iter().position(is_full).filter(|&at| has_header && is_header(at));
         let header = match first_full {
-            Some(at) if at == titles && (stands_apart || !is_word) => return Ok(at),
+            Some(at) if at == titles && (stands_apart || !may_be_header) => return Ok(at),
             Some(at) => at,
             None if rows[..titles].iter().all(|row| row.is_blank() && row.cells.len() == 1) => {
                 return Ok(titles);

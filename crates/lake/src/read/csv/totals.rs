@@ -1,6 +1,8 @@
 //! Rows of a sheet that sum up other rows, and would count twice if they were loaded.
 //!
-//! Anywhere in a file, such a row is known by its label. The last row is also known by its arithmetic.
+//! Anywhere in a file, such a row is known by its label. The first and the last row are also known by their arithmetic.
+
+use std::ops::Range;
 
 use itertools::Itertools;
 
@@ -66,8 +68,10 @@ pub fn is_labelled(rows: Rows) -> bool {
     let label_fields = if rows.starts_with_new_number() { 1 } else { LABEL_FIELDS };
     cells.take(label_fields).any(|(field, cell)| match (cell, cell) {
         (&[a, b, ..], &[.., y, z]) => {
-            let may_be_label =
-                EDGES[pair(a, b)].0 | EDGES[pair(y, z)].1 | (a == b' ') | (z == b' ') | (z == b':');
+            let may_be_label = EDGES[pair(a, b)].0
+                | EDGES[pair(y, z)].1
+                | (a == b' ')
+                | matches!(z, b' ' | b':' | b'*' | b'_');
             may_be_label && is_labelled_by(rows, field, cell)
         }
         _ => false,
@@ -110,13 +114,23 @@ pub fn count_statistics(rows: Rows) -> usize {
 }
 
 /// Whether the last of the rows has the sums of the others. `are_all` is false if earlier rows are no longer at hand.
-pub fn adds_up(rows: Rows, are_all: bool) -> bool {
-    let Some(last @ 2..) = rows.len().checked_sub(1) else { return false };
-    let cell = |field| rows.cell(last, field);
-    let has_label = (0..rows.fields).any(|field| beside_total_word(cell(field).as_bytes()).is_some());
-    let lacks_key = cell(0).is_empty() && (0..last).all(|row| !rows.cell(row, 0).is_empty());
+pub fn last_adds_up(rows: Rows, are_all: bool) -> bool {
+    rows.len() > 1 && adds_up(rows, rows.len() - 1, 0..rows.len() - 1, are_all)
+}
+
+/// Whether the first of all the rows of a file has the sums of the others.
+pub fn first_adds_up(rows: Rows) -> bool {
+    rows.len() > 1 && adds_up(rows, 0, 1..rows.len(), true)
+}
+
+fn adds_up(rows: Rows, row: usize, others: Range<usize>, are_all: bool) -> bool {
+    let cell = |field| rows.cell(row, field);
+    let is_label = |field| beside_total_word(cell(field).as_bytes()).is_some();
+    let has_label = (0..rows.fields).any(is_label);
+    let lacks_key = cell(0).is_empty() && others.clone().all(|row| !rows.cell(row, 0).is_empty());
     // pandas calls the margins of a pivot table All.
-    let stands_out = has_label || lacks_key || are_all && cell(0) == "All";
+    let means_all = matches!(cell(0).split(' ').next(), Some("All" | "Overall"));
+    let stands_out = has_label || lacks_key || are_all && means_all;
     // A sheet sums its amounts before it rounds them for display.
     let tolerance = if has_label { 0.005 } else { 1e-9 };
     MARKS.into_iter().any(|mark| {
@@ -125,10 +139,20 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
         }
         let totals =
             (0..rows.fields).filter_map(|field| Some((field, amount(cell(field), mark)?))).collect_vec();
+        if others.len() == 1 {
+            let repeats =
+                |&(field, total): &(usize, f64)| amount(rows.cell(others.start, field), mark) == Some(total);
+            let has_own_text = |&field: &usize| {
+                !["", "-", rows.cell(others.start, field)].contains(&cell(field))
+                    && amount(cell(field), mark).is_none()
+            };
+            let label = (0..rows.fields).filter(has_own_text).exactly_one();
+            return label.is_ok_and(is_label) && !totals.is_empty() && totals.iter().all(repeats);
+        }
         // How many amounts make up the total, if they do.
         let terms = |&(field, total): &(usize, f64)| {
             let terms =
-                (0..last).filter_map(|row| amount(rows.cell(row, field), mark)).filter(|it| *it != 0.0);
+                others.clone().filter_map(|row| amount(rows.cell(row, field), mark)).filter(|it| *it != 0.0);
             // This spares nearly every ordinary file a pass over all its rows.
             let nearest = terms.clone().rev().take(NEAREST_TERMS).collect_vec();
             if !stands_out && nearest.iter().all(|it| *it > 0.0) && nearest.iter().sum::<f64>() > 2.0 * total
@@ -146,7 +170,9 @@ pub fn adds_up(rows: Rows, are_all: bool) -> bool {
             true => totals.iter().any(|it| terms(it).is_some()),
             // A few small numbers add up by chance, as 1, 2 and 3 do.
             false => totals.iter().map(terms).sum::<Option<usize>>().is_some_and(|terms| {
-                last >= 3 && (terms >= 6 || totals.iter().any(|(_, total)| total.abs() > 100.0))
+                // So do round ones in a list that is sorted from the largest, as 500, 300, 150 and 50 do.
+                let is_unlikely = |total: f64| total.abs() > 100.0 && (row > 0 || total % 5.0 != 0.0);
+                others.len() >= 3 && (terms >= 6 || totals.iter().any(|(_, total)| is_unlikely(*total)))
             }),
         }
     })
@@ -156,9 +182,12 @@ fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {
     Amount::parse(cell, mark)?.plain(None).parse().ok()
 }
 
-fn bare(label: &[u8]) -> &[u8] {
-    let label = label.trim_ascii();
-    label.strip_suffix(b":").map_or(label, <[u8]>::trim_ascii)
+/// A label without its colon and its Markdown emphasis.
+fn bare(mut label: &[u8]) -> &[u8] {
+    while let [b'*' | b'_', rest @ ..] | [rest @ .., b'*' | b'_' | b':'] = label.trim_ascii() {
+        label = rest;
+    }
+    label.trim_ascii()
 }
 
 /// The rest of a label whose first or last word means a total.

@@ -237,6 +237,7 @@ fn guard_for(column: &Field) -> Option<ScalarUDF> {
         (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
         (None, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
+        (None, DataType::Float32) => Some(Lossless::Float.into()),
         (None, other) => Lossless::to(other).map(Into::into),
     }
 }

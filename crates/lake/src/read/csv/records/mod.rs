@@ -299,10 +299,15 @@ impl RecordReader {
             fields,
         };
         self.next_row += rows as u64;
-        self.text.drain(..end);
-        self.bounds.drain(..rows * fields);
-        self.bounds.iter_mut().for_each(|bound| *bound -= end);
+        self.drop_first(rows);
         Ok(records)
+    }
+
+    fn drop_first(&mut self, rows: usize) {
+        let end = self.bounds[rows * self.fields];
+        self.text.drain(..end);
+        self.bounds.drain(..rows * self.fields);
+        self.bounds.iter_mut().for_each(|bound| *bound -= end);
     }
 
     fn not_text(&self, fields: usize) -> Error {

@@ -75,7 +75,10 @@ impl RecordReader {
             self.require_no_notes()?;
             self.require_no_statistics()?;
         }
-        if self.options.totals != Some(Treatment::Keep) && totals::adds_up(self.rows(), self.next_row == 1) {
+        if self.options.totals == Some(Treatment::Keep) {
+            return Ok(());
+        }
+        if totals::last_adds_up(self.rows(), self.next_row == 1) {
             let before = self.bounds.len() - self.fields;
             match self.options.totals {
                 None => return Err(totals_error().during(row_name(self.row_at(before)))),
@@ -83,6 +86,11 @@ impl RecordReader {
                 Some(_) if self.after_totals == Some(self.row_at(self.bounds.len())) => {}
                 Some(_) => self.truncate(before),
             }
+        } else if self.next_row == 1 && self.after_totals.is_none() && totals::first_adds_up(self.rows()) {
+            if self.options.totals.is_none() {
+                return Err(totals_error().during(row_name(1)));
+            }
+            self.drop_first(1);
         }
         Ok(())
     }
@@ -95,7 +103,8 @@ impl RecordReader {
         }
         let before = self.bounds.len() - count * self.fields;
         let above = Rows { bounds: &self.bounds[..before], ..self.rows() };
-        if self.after_totals != Some(self.row_at(before)) && !totals::adds_up(above, self.next_row == 1) {
+        if self.after_totals != Some(self.row_at(before)) && !totals::last_adds_up(above, self.next_row == 1)
+        {
             return Ok(());
         }
         Err(bad_file(format!(
@@ -146,5 +155,5 @@ fn ragged_error(row: &[u8], found: usize, fields: usize) -> Error {
 
 fn totals_error() -> Error {
     let advice = "give --totals skip to leave such rows out, or --totals keep if they are data";
-    bad_file(format!("it looks like a row of totals, which would count the rows above it twice; {advice}"))
+    bad_file(format!("it looks like a row of totals, which would count other rows twice; {advice}"))
 }
