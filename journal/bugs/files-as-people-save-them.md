@@ -46,7 +46,7 @@ Three later savings have not been measured: only one field is looked at in a row
   column is refused unless its name says that it has versions. Only the surveyed rows are judged.
 - `First name,` passed for a title when the first row had only texts. A line of the table's width directly above it is refused.
 - Any word such as `due` or `shipped` made a name suggest serial dates, so `amount_due` was refused. The name must end, or begin, as a date's does.
-- `**Total**`, a total on top, and one under a single row counted as data. The first row is judged like the last, in a file that fits one batch.
+- `**Total**`, a total on top, and one under a single row counted as data. The first row is judged like the last.
   A ranking such as 500, 300, 150, 50 adds up by chance, so a round first number with no label needs six terms.
 - Trimming split `'Oslo'` from the `' Oslo'` that the last release had stored. A table does not record how it was loaded, and refusing every padded
   append would refuse tables of this release too. So the command asks the table for one padded text, at the cost of a scan that `--trim-spaces` spares.

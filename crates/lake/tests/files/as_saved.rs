@@ -263,6 +263,11 @@ fn what_comes_after_the_surveyed_rows_is_not_misread() {
         let first = format!("k;x\n{}", "a;2\n".repeat(count));
         assert_needs(&format!("{first}Total;{}\n", 2 * count), "--totals skip", &first);
         assert_needs(&format!("{first};{}\n", 2 * count), "--totals skip", &first);
+        assert_needs(
+            &first.replacen('\n', &format!("\nTotal sold;{}\n", 2 * count), 1),
+            "--totals skip",
+            &first,
+        );
         assert_same(&format!("{first}b;3\nThe end\n"), "--skip-footer 2", &first);
     }
     let late = |usual: &str, last: &str| format!("k;x\n{}{last}\n", format!("a;{usual}\n").repeat(70_000));

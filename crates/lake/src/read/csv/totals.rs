@@ -118,9 +118,9 @@ pub fn last_adds_up(rows: Rows, are_all: bool) -> bool {
     rows.len() > 1 && adds_up(rows, rows.len() - 1, 0..rows.len() - 1, are_all)
 }
 
-/// Whether the first of all the rows of a file has the sums of the others.
-pub fn first_adds_up(rows: Rows) -> bool {
-    rows.len() > 1 && adds_up(rows, 0, 1..rows.len(), true)
+/// Whether the first row of a file has the sums of the others. `are_all` is false if later rows are yet to be read.
+pub fn first_adds_up(rows: Rows, are_all: bool) -> bool {
+    rows.len() > 1 && adds_up(rows, 0, 1..rows.len(), are_all)
 }
 
 fn adds_up(rows: Rows, row: usize, others: Range<usize>, are_all: bool) -> bool {

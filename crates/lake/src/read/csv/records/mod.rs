@@ -183,6 +183,7 @@ impl RecordReader {
             let before = self.bounds.len();
             if before > least_bounds && (before > most_bounds || self.text.len() + 8 * before >= BATCH_BYTES)
             {
+                self.screen_first_row()?;
                 break;
             }
             match self.read_row().map_err(|error| error.during(row_name(self.row_at(before))))? {

@@ -86,7 +86,18 @@ impl RecordReader {
                 Some(_) if self.after_totals == Some(self.row_at(self.bounds.len())) => {}
                 Some(_) => self.truncate(before),
             }
-        } else if self.next_row == 1 && self.after_totals.is_none() && totals::first_adds_up(self.rows()) {
+            return Ok(());
+        }
+        self.screen_first_row()
+    }
+
+    /// Drops or refuses totals on top of the table, before the first batch is given out.
+    pub(super) fn screen_first_row(&mut self) -> Result<()> {
+        if self.next_row == 1
+            && self.after_totals.is_none()
+            && self.options.totals != Some(Treatment::Keep)
+            && totals::first_adds_up(self.rows(), self.has_ended)
+        {
             if self.options.totals.is_none() {
                 return Err(totals_error().during(row_name(1)));
             }
