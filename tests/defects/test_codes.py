@@ -164,3 +164,17 @@ def test_a_text_that_no_row_has_any_more_cannot_fail_a_query(cluster):
     assert cluster.last(sql)["state"] == "failed"
     cluster.both("DELETE FROM digits WHERE k = 5")
     check(cluster, sql)
+
+
+def test_an_answer_with_two_text_keys_does_not_crowd_out_its_user(up):
+    """Its texts lie in many slices of the workers' replies, and each reply must count once toward what is unread."""
+    cluster = up("--workers 2 --copies 2 --partitions 4 --layout fixed --coordinator-flag=--memory=4000")
+    columns = "['red', 'a rather long kind', 'x', 'y', 'z'][1 + i % 5] AS a, 'customer number ' || hash(i) % 40000 AS b"
+    cluster.load("t", f"SELECT i AS id, {columns} FROM range(1200000) r(i)", "--shard-key id")
+    sql = "SELECT a, b, count(*), sum(id), avg(id) FROM t GROUP BY a, b"
+    with cluster.http("POST", "/v1/query", {"sql": sql, "max_rows": 1}) as reply:
+        # Only the exact answer is so long a line, and the rest of it is more than a connection buffers.
+        while (line := reply.readline(100_000)).endswith(b"\n"):
+            pass
+        assert line
+        assert cluster.sql("SELECT 1") == [[1]]

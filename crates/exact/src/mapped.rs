@@ -5,7 +5,7 @@
 //! [`checked_pieces`]. Those copy the bytes, and then compare the copy with checksums that never left memory. Rows that
 //! lie in no such file pass as they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
@@ -95,9 +95,19 @@ fn is_mapped(array: &ArrayRef) -> bool {
     }
 }
 
-/// What the rows keep in memory, with all that they were sliced from.
+/// What the rows keep in memory, with all that they were sliced from. Thousands of buffers of text may be slices of one
+/// worker's reply, which counts once.
 pub fn unmapped_bytes(rows: &RecordBatch) -> usize {
-    rows.columns().iter().filter(|it| !is_mapped(it)).map(|it| it.get_buffer_memory_size()).sum()
+    let mut counted = HashSet::new();
+    let bytes = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(texts) => {
+            let buffers = texts.data_buffers().iter().chain([texts.views().inner()]);
+            let buffers = buffers.chain(texts.nulls().map(|nulls| nulls.buffer()));
+            buffers.filter(|buffer| counted.insert(buffer.data_ptr())).map(|buffer| buffer.capacity()).sum()
+        }
+        None => column.get_buffer_memory_size(),
+    };
+    rows.columns().iter().filter(|it| !is_mapped(it)).map(bytes).sum()
 }
 
 /// What the rows take while a client is sent them: their own memory, and a piece both as it is and as it is written.
