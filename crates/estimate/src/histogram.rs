@@ -8,6 +8,9 @@
 //! much. So pairs are tied into 16 *bundles*, and each bucket keeps the sum of its differences in each. Those
 //! are independent and have random signs, so the square of their sum is on average the sum of their squares.
 //! The price is a variance with at most 16 degrees of freedom.
+//!
+//! A bucket takes 150 bytes, and in a small group nearly every row would have its own. So a group first lists its rows,
+//! in four bytes each, and makes buckets of them only when it has many.
 
 use std::collections::HashMap;
 
@@ -25,6 +28,10 @@ const MOST_BUCKETS: usize = 1 << 19;
 const FEWEST_BUCKETS_EACH: usize = 8;
 /// The largest groups decide when an answer is usable, and keep their narrow buckets.
 const SPARED_GROUPS: usize = 40;
+/// A group with more rows than this keeps buckets.
+const MOST_LISTED: usize = 1 << 13;
+/// So many listed rows count as one of [`MOST_BUCKETS`]. They take less memory than that, but as long to estimate from.
+const LISTED_PER_BUCKET: usize = 8;
 
 /// One for each group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +44,36 @@ struct Histogram {
     /// How many times neighbouring buckets have been merged.
     halvings: u32,
     buckets: HashMap<i32, Bucket, FixedState>,
+    /// Empty once there are buckets.
+    listed: Vec<Row>,
+}
+
+/// The number of a row's narrowest bucket, and below that a byte with its bundle and its slice of the pair, or [`Row::CERTAIN`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Row(i32);
+
+impl Row {
+    const CERTAIN: u8 = u8::MAX;
+
+    fn new(value: f64, partition: u32, draw: Draw) -> Self {
+        // A NaN is the greatest of all numbers, whatever its sign.
+        let value = if value.is_nan() { f64::NAN } else { value };
+        let place = match draw.class() == Class::TAKE_ALL {
+            true => Self::CERTAIN,
+            false => 2 * draw.bundle(partition, BUNDLES) as u8 + u8::from(draw.slice_of_pair() != 0),
+        };
+        Self(((flip(value.to_bits() as i64) >> DROPPED_BITS) as i32) << u8::BITS | i32::from(place))
+    }
+
+    fn bucket(self, halvings: u32) -> i32 {
+        self.0 >> u8::BITS >> halvings
+    }
+
+    /// Its bundle and its sign there, unless it is certain.
+    fn difference(self) -> Option<(usize, f64)> {
+        let place = self.0 as u8;
+        (place != Self::CERTAIN).then(|| (usize::from(place / 2) % BUNDLES, 1.0 - f64::from(place % 2 * 2)))
+    }
 }
 
 /// Its counts are doubles. A float would round each of millions of equal additions the same way.
@@ -68,23 +105,13 @@ impl Histograms {
 
     /// Counts a value `rows` times. Its unit is an ordinary one, or else of the take-all class.
     pub fn add(&mut self, group: u32, value: f64, rows: f64, partition: u32, draw: Draw) {
-        let histogram = &mut self.groups[group as usize];
-        // A NaN is the greatest of all numbers, whatever its sign.
-        let value = if value.is_nan() { f64::NAN } else { value };
-        let narrowest = (flip(value.to_bits() as i64) >> DROPPED_BITS) as i32;
-        let bucket = histogram.buckets.entry(narrowest >> histogram.halvings).or_default();
-        if draw.class() == Class::TAKE_ALL {
-            return bucket.certain += rows;
-        }
-        bucket.sampled += rows;
-        bucket.differences.0[draw.bundle(partition, BUNDLES)] +=
-            if draw.slice_of_pair() == 0 { rows } else { -rows };
+        self.groups[group as usize].add(Row::new(value, partition, draw), rows);
     }
 
     /// Adds the other's group `i` to our group `into[i]`.
     pub fn merge(&mut self, other: &Self, into: &[u32]) {
         other.groups.iter().zip(into).for_each(|(theirs, &group)| self.groups[group as usize].absorb(theirs));
-        let sizes = || self.groups.iter().map(|histogram| histogram.buckets.len());
+        let sizes = || self.groups.iter().map(Histogram::size);
         if sizes().map(|size| size.saturating_sub(FEWEST_BUCKETS_EACH)).sum::<usize>() > MOST_BUCKETS {
             self.shrink(MOST_BUCKETS / 2, SPARED_GROUPS);
         }
@@ -92,21 +119,23 @@ impl Histograms {
 
     pub fn bytes(&self) -> usize {
         let room: usize = self.groups.iter().map(|histogram| histogram.buckets.capacity()).sum();
-        size_of_val(&*self.groups) + room * size_of::<(i32, Bucket)>()
+        let listed: usize = self.groups.iter().map(|histogram| histogram.listed.capacity()).sum();
+        size_of_val(&*self.groups) + room * size_of::<(i32, Bucket)>() + listed * size_of::<Row>()
     }
 
     /// A group's error falls as the root of its size, so that is its share of the buckets.
     fn shrink(&mut self, buckets: usize, spared: usize) {
-        let root = |it: &Histogram| it.buckets.values().map(|it| it.sampled + it.certain).sum::<f64>().sqrt();
+        let root = |it: &Histogram| {
+            (it.listed.len() as f64 + it.buckets.values().map(|it| it.sampled + it.certain).sum::<f64>())
+                .sqrt()
+        };
         let mut groups: Vec<_> =
             self.groups.iter_mut().map(|histogram| (root(histogram), histogram)).collect();
         groups.sort_by(|a, b| b.0.total_cmp(&a.0));
         let each = buckets as f64 / groups.iter().map(|(root, _)| root).sum::<f64>();
         for (rank, (root, histogram)) in groups.into_iter().enumerate() {
             let share = if rank < spared { buckets / spared } else { (root * each) as usize };
-            while histogram.buckets.len() > share.max(FEWEST_BUCKETS_EACH) {
-                histogram.widen(histogram.halvings + 1);
-            }
+            histogram.shrink(share.max(FEWEST_BUCKETS_EACH));
         }
     }
 
@@ -119,13 +148,11 @@ impl Histograms {
         confidence: f64,
     ) -> Option<Percentile> {
         let histogram = &self.groups[group];
-        let mut buckets: Vec<_> =
-            histogram.buckets.iter().map(|(&number, bucket)| (number, bucket)).collect();
-        buckets.sort_unstable_by_key(|&(number, _)| number);
+        let buckets = histogram.estimated_rows(fraction);
         // The estimated rows before each bucket, and then in all.
         let mut before = vec![0.0];
-        for (at, (_, bucket)) in buckets.iter().enumerate() {
-            before.push(before[at] + bucket.certain + bucket.sampled / fraction);
+        for (at, (_, rows)) in buckets.iter().enumerate() {
+            before.push(before[at] + rows);
         }
         let (last, rows) = (buckets.len().checked_sub(1)?, before[buckets.len()]);
         let holding = |share: f64| before[1..].partition_point(|&through| through < share * rows).min(last);
@@ -134,13 +161,14 @@ impl Histograms {
         let (from, to) = histogram.edges(buckets[at].0);
         let value = from + (to - from) * (p * rows - before[at]) / (before[at + 1] - before[at]);
 
-        let differences = |end: usize| {
-            buckets[..end].iter().fold(Bucket::default(), |sum, (_, it)| sum.plus(it)).differences.0
-        };
-        let all = differences(buckets.len());
+        let [below, within, above] = histogram.differences_around(buckets[at].0);
         let spread = |end: usize| -> f64 {
-            let each = differences(end).into_iter().zip(all);
-            each.map(|(below, all)| (below - before[end] / rows * all).powi(2)).sum()
+            let of_bundle = |bundle: usize| {
+                let through = below[bundle] + within[bundle];
+                (if end > at { through } else { below[bundle] })
+                    - before[end] / rows * (through + above[bundle])
+            };
+            (0..BUNDLES).map(|bundle| of_bundle(bundle).powi(2)).sum()
         };
         // With many ties the bucket's two edges are far apart in share, and the answer may cross either.
         let squares = spread(at).max(spread(at + 1)) / (rows * rows);
@@ -161,7 +189,78 @@ impl Histograms {
 }
 
 impl Histogram {
+    fn add(&mut self, row: Row, times: f64) {
+        if times == 1.0 && self.buckets.is_empty() && self.listed.len() < MOST_LISTED {
+            return self.listed.push(row);
+        }
+        if !self.listed.is_empty() {
+            self.count_listed();
+        }
+        self.count(row, times);
+    }
+
+    fn count(&mut self, row: Row, times: f64) {
+        let bucket = self.buckets.entry(row.bucket(self.halvings)).or_default();
+        let Some((bundle, sign)) = row.difference() else { return bucket.certain += times };
+        bucket.sampled += times;
+        bucket.differences.0[bundle] += sign * times;
+    }
+
+    fn count_listed(&mut self) {
+        std::mem::take(&mut self.listed).into_iter().for_each(|row| self.count(row, 1.0));
+    }
+
+    /// What it takes of [`MOST_BUCKETS`].
+    fn size(&self) -> usize {
+        self.buckets.len() + self.listed.len() / LISTED_PER_BUCKET
+    }
+
+    fn shrink(&mut self, size: usize) {
+        if self.size() > size {
+            self.count_listed();
+        }
+        while self.buckets.len() > size {
+            self.widen(self.halvings + 1);
+        }
+    }
+
+    /// The number of each bucket that has rows, in order, and how many rows of the table those stand for.
+    fn estimated_rows(&self, fraction: f64) -> Vec<(i32, f64)> {
+        let counted = self.buckets.iter().map(|(&number, it)| (number, it.certain + it.sampled / fraction));
+        let mut buckets: Vec<_> = counted.collect();
+        buckets.sort_unstable_by_key(|&(number, _)| number);
+        let mut listed = self.listed.clone();
+        listed.sort_unstable_by_key(|row| row.bucket(0));
+        buckets.extend(listed.chunk_by(|a, b| a.bucket(0) == b.bucket(0)).map(|rows| {
+            let certain = rows.iter().filter(|row| row.difference().is_none()).count();
+            (rows[0].bucket(0), certain as f64 + (rows.len() - certain) as f64 / fraction)
+        }));
+        buckets
+    }
+
+    /// Each bundle's difference over the buckets below this one, in it, and above it.
+    fn differences_around(&self, bucket: i32) -> [[f64; BUNDLES]; 3] {
+        let mut sums = [[0.0; BUNDLES]; 3];
+        let side = |number: i32| usize::from(number >= bucket) + usize::from(number > bucket);
+        for (&number, it) in &self.buckets {
+            sums[side(number)]
+                .iter_mut()
+                .zip(it.differences.0)
+                .for_each(|(sum, difference)| *sum += difference);
+        }
+        for row in &self.listed {
+            if let Some((bundle, sign)) = row.difference() {
+                sums[side(row.bucket(0))][bundle] += sign;
+            }
+        }
+        sums
+    }
+
     fn absorb(&mut self, other: &Self) {
+        if other.buckets.is_empty() {
+            return other.listed.iter().for_each(|&row| self.add(row, 1.0));
+        }
+        self.count_listed();
         self.widen(other.halvings);
         for (number, theirs) in &other.buckets {
             let ours = self.buckets.entry(number >> (self.halvings - other.halvings)).or_default();

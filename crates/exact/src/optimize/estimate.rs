@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
 use ballpark_sql::Barrier;
+use ballpark_sql::dialect::Quantile;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan};
@@ -198,9 +199,14 @@ impl Estimate {
         let stays = !has_sets && keyed.columns.iter().any(|key| key.is_shard_key && key.null_share == 0.0);
         let mut grouped = keyed.with_rows(groups).padded_to(&aggregate.schema);
         if !stays {
-            // A DISTINCT aggregate sends its values, and not just its groups.
-            let is_distinct = |expr: &Expr| matches!(expr.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
-            let sent = if aggregate.aggr_expr.iter().any(is_distinct) { f64::MAX } else { possible };
+            // A DISTINCT aggregate or a percentile sends its values, and not just its groups.
+            let sends_values = |expr: &Expr| match expr.clone().unalias() {
+                Expr::AggregateFunction(it) => {
+                    it.params.distinct || Quantile::named(it.func.name()).is_some()
+                }
+                _ => false,
+            };
+            let sent = if aggregate.aggr_expr.iter().any(sends_values) { f64::MAX } else { possible };
             grouped.below.shuffle(read, sent);
             grouped = grouped.moved();
         }

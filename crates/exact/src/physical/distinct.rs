@@ -24,10 +24,12 @@ use datafusion::logical_expr::{
     Volatility, WindowFunctionDefinition,
 };
 
+use super::count_distinct::CountDistinct;
+
 /// What the allocator adds to each text.
 const TEXT_OVERHEAD: usize = 16;
 
-/// The plan, with [`CountTexts`] in the place of each such count.
+/// The plan, with [`CountDistinct`] in the place of each count that it supports, and [`CountTexts`] for rows and for windows.
 pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up(|node| {
         if !matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -48,6 +50,13 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
             let (name, ours) = (names.save(&expr), Arc::new(AggregateUDF::from(CountTexts)));
             let mut call = expr.clone().unalias();
             match &mut call {
+                Expr::AggregateFunction(AggregateFunction { func, params })
+                    if func.name() == "count"
+                        && params.distinct
+                        && matches!(&params.args[..], [it] if CountDistinct::supports(&it.get_type(&schema)?)) =>
+                {
+                    *func = Arc::new(CountDistinct.into())
+                }
                 Expr::AggregateFunction(it)
                     if is_one(it.func.name(), it.params.distinct, &it.params.args) =>
                 {

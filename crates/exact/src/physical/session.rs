@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use ballpark_error::Error;
+use ballpark_sql::dialect::{Quantile, Quantiles};
 use ballpark_sql::with_guards;
 use bytes::Bytes;
 use datafusion::catalog::Session;
@@ -39,11 +40,13 @@ use url::Url;
 
 use super::arrange::{Arrange, can_be_sent, require_kept};
 use super::codec::Codec;
+use super::count_distinct::CountDistinct;
 use super::distinct::{CountTexts, with_small_sets};
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
+use super::percentiles::with_shared_percentiles;
 use super::sink::SinkExec;
 use super::tallies::with_distinct_keys;
 use super::windows::{ignores_nulls, with_copied_texts};
@@ -156,7 +159,8 @@ impl Setting {
         static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
             let mut all = SessionStateDefaults::default_aggregate_functions();
             all.extend(ballpark_sql::aggregate_functions().into_iter().map(Arc::new));
-            all.push(Arc::new(CountTexts.into()));
+            all.extend([CountTexts.into(), CountDistinct.into()].map(Arc::new));
+            all.extend([Quantile::Continuous, Quantile::Discrete].map(|it| Arc::new(Quantiles(it).into())));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });
         SessionStateBuilder::new()
@@ -235,7 +239,7 @@ impl Planner {
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let is_frugal = self.setting.manner != Manner::Quick;
         let logical = if is_frugal { with_distinct_keys(plan.clone())? } else { plan.clone() };
-        let mut logical = stoppable(with_small_sets(with_guards(logical)?)?)?;
+        let mut logical = stoppable(with_shared_percentiles(with_small_sets(with_guards(logical)?)?)?)?;
         if is_frugal {
             logical = with_copied_texts(logical, self.batch_rows())?;
         }

@@ -161,9 +161,21 @@ impl Scope<'_> {
             11 => {
                 format!("{}({})", dice.pick(&["MIN", "MAX"]), self.column(&["day", "moment", "name", "id"]))
             }
-            12 => format!("COUNT(DISTINCT {})", self.column(&["k", "k", "id", "name"])),
+            12 => {
+                let value = self.column(&["k", "k", "id", "name", "price", "day", "moment"]);
+                format!("COUNT(DISTINCT {value}){}", self.filter())
+            }
             13 if dice.one_in(2) => format!("MEDIAN({plain})"),
             13 => format!("percentile_cont({}) WITHIN GROUP (ORDER BY {plain})", dice.pick(&[0.25, 0.9])),
+            // Percentiles of one value share their state.
+            14 => {
+                let (kind, order, filter) =
+                    (dice.pick(&["cont", "disc"]), dice.pick(&["", " DESC"]), self.filter());
+                let at = |fraction| {
+                    format!("percentile_{kind}({fraction}) WITHIN GROUP (ORDER BY {plain}{order}){filter}")
+                };
+                format!("abs({}) + 2 * abs({})", at(0.25), at(0.75))
+            }
             _ => self.exact_aggregate(),
         }
     }

@@ -1,0 +1,212 @@
+//! Collects the values of each group, and computes any number of percentiles from them.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, StructArray,
+};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use ballpark_estimate::flip;
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Literal;
+use itertools::Itertools;
+
+use super::Quantile;
+use super::multiset::{Key, Multiset};
+use crate::dialect::collect::{Collector, EachGroup, OneGroup, for_each_valid};
+
+/// What is to be computed of values that are kept as `K`.
+#[derive(Clone, Debug)]
+struct Percentiles<K> {
+    kind: Quantile,
+    /// A negative one counts from the top.
+    fractions: Vec<f64>,
+    is_distinct: bool,
+    value_type: DataType,
+    /// The same, or a struct with a field of that type for each fraction.
+    return_type: DataType,
+    key: std::marker::PhantomData<K>,
+}
+
+fn value_type(return_type: &DataType) -> &DataType {
+    if let DataType::Struct(fields) = return_type { fields[0].data_type() } else { return_type }
+}
+
+fn needs_128_bits(args: &AccumulatorArgs) -> bool {
+    matches!(value_type(args.return_type()), DataType::Decimal128(19.., _))
+}
+
+pub fn for_one_group(kind: Quantile, args: &AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+    Ok(match needs_128_bits(args) {
+        true => Box::new(OneGroup::new(Percentiles::<i128>::new(kind, args)?)),
+        false => Box::new(OneGroup::new(Percentiles::<i64>::new(kind, args)?)),
+    })
+}
+
+pub fn for_each_group(kind: Quantile, args: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+    Ok(match needs_128_bits(args) {
+        true => Box::new(EachGroup::new(Percentiles::<i128>::new(kind, args)?)),
+        false => Box::new(EachGroup::new(Percentiles::<i64>::new(kind, args)?)),
+    })
+}
+
+fn float(key: i128) -> f64 {
+    f64::from_bits(flip(key as i64) as u64)
+}
+
+/// The keys on either side of a percentile, and the weight of the second.
+type Neighbours = (i128, i128, f64);
+
+impl<K: Key> Percentiles<K> {
+    fn new(kind: Quantile, args: &AccumulatorArgs) -> Result<Self> {
+        let fraction = |expr: &Arc<dyn PhysicalExpr>| match expr.downcast_ref::<Literal>().map(Literal::value)
+        {
+            Some(&ScalarValue::Float64(Some(fraction))) if fraction.abs() <= 1.0 => Ok(fraction),
+            _ => plan_err!("a percentile's fraction must be a constant between 0 and 1"),
+        };
+        Ok(Self {
+            kind,
+            fractions: args.exprs[1..].iter().map(fraction).collect::<Result<_>>()?,
+            is_distinct: args.is_distinct,
+            value_type: value_type(args.return_type()).clone(),
+            return_type: args.return_type().clone(),
+            key: std::marker::PhantomData,
+        })
+    }
+
+    /// The ranks on either side of a percentile of one row or more, and the weight of the second.
+    fn ranks(&self, fraction: f64, rows: u64) -> ([u64; 2], f64) {
+        let (ranks, weight) = match self.kind {
+            Quantile::Continuous => {
+                let at = (rows - 1) as f64 * fraction.abs();
+                ([at.floor() as u64, at.ceil() as u64], at.fract())
+            }
+            Quantile::Discrete => {
+                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
+                const WHOLE: u128 = 1_000_000_000_000;
+                let parts = (fraction.abs() * WHOLE as f64).round() as u128;
+                ([(parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1; 2], 0.0)
+            }
+        };
+        (ranks.map(|rank| if fraction.is_sign_negative() { rows - 1 - rank } else { rank }), weight)
+    }
+
+    /// One for each fraction, or none if there are no values.
+    fn neighbours(&self, values: &mut Multiset<K>) -> Vec<Neighbours> {
+        let rows = values.rows();
+        let places = self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.ranks(fraction, rows));
+        let ranks = places.clone().flat_map(|(ranks, _)| ranks).sorted_unstable().dedup().collect_vec();
+        let selected = values.select(&ranks);
+        let key = |rank: u64| selected[ranks.partition_point(|&it| it < rank)].into();
+        places.map(|([low, high], weight)| (key(low), key(high), weight)).collect()
+    }
+
+    fn interpolate(&self, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
+        let column: ArrayRef = match self.value_type {
+            DataType::Decimal128(precision, _) => {
+                // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
+                let mix = |(low, high, weight): Neighbours| {
+                    let gap = (high - low) as f64;
+                    if precision <= 18 && low != high {
+                        gap.mul_add(weight, low as f64) as i128
+                    } else {
+                        low + (gap * weight) as i128
+                    }
+                };
+                let decimals: Decimal128Array = groups.map(|it| it.map(mix)).collect();
+                Arc::new(decimals.with_data_type(self.value_type.clone()))
+            }
+            DataType::Float32 | DataType::Float64 => {
+                let mix = |(low, high, weight): Neighbours| {
+                    if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight }
+                };
+                Arc::new(groups.map(|it| it.map(mix)).collect::<Float64Array>())
+            }
+            _ => {
+                let mix = |(low, high, weight): Neighbours| {
+                    low as i64 + ((high - low) as f64 * weight).round() as i64
+                };
+                Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
+            }
+        };
+        Ok(cast(&column, &self.value_type)?)
+    }
+
+    /// Calls `take` with the row and the key of each value that passes the filter and is not NULL.
+    fn for_each_key(
+        &self,
+        values: &ArrayRef,
+        filter: Option<&BooleanArray>,
+        mut take: impl FnMut(usize, K),
+    ) -> Result<()> {
+        let values = cast(values, &self.value_type)?;
+        match values.data_type() {
+            DataType::Decimal128(..) => {
+                let decimals = values.as_primitive::<Decimal128Type>();
+                for_each_valid(decimals, filter, |row| take(row, K::narrowed(decimals.value(row))));
+            }
+            DataType::Float32 | DataType::Float64 => {
+                let values = cast(&values, &DataType::Float64)?;
+                let floats = values.as_primitive::<Float64Type>();
+                let key = |row| K::narrowed(flip(floats.value(row).to_bits() as i64).into());
+                for_each_valid(floats, filter, |row| take(row, key(row)));
+            }
+            _ => {
+                let values = cast(&values, &DataType::Int64)?;
+                let integers = values.as_primitive::<Int64Type>();
+                for_each_valid(integers, filter, |row| take(row, K::narrowed(integers.value(row).into())));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<K: Key> Collector for Percentiles<K> {
+    type Group = Multiset<K>;
+    const CAN_RETRACT: bool = true;
+
+    fn update(
+        &self,
+        values: &ArrayRef,
+        filter: Option<&BooleanArray>,
+        groups: &mut [Self::Group],
+        group_of: impl Fn(usize) -> usize,
+    ) -> Result<()> {
+        self.for_each_key(values, filter, |row, key| groups[group_of(row)].insert(key))
+    }
+
+    fn retract(&self, values: &ArrayRef, group: &mut Self::Group) -> Result<()> {
+        self.for_each_key(values, None, |_, key| group.remove(key))
+    }
+
+    fn encode(group: &Self::Group, bytes: &mut Vec<u8>) {
+        group.encode(bytes);
+    }
+
+    fn merge(&self, encoded: &[u8], group: &mut Self::Group) {
+        group.merge(encoded);
+    }
+
+    fn evaluate(&self, groups: &mut [Self::Group]) -> Result<ArrayRef> {
+        let mut found = Vec::with_capacity(groups.len());
+        for group in groups {
+            ballpark_memory::carry_on()?;
+            found.push(match self.is_distinct {
+                true => self.neighbours(&mut group.without_repeats()),
+                false => self.neighbours(group),
+            });
+        }
+        let column = |at: usize| self.interpolate(found.iter().map(|group| group.get(at).copied()));
+        let DataType::Struct(fields) = &self.return_type else { return column(0) };
+        let columns = (0..fields.len()).map(column).collect::<Result<_>>()?;
+        Ok(Arc::new(StructArray::try_new(fields.clone(), columns, None)?))
+    }
+
+    fn allocated_bytes(group: &Self::Group) -> usize {
+        group.allocated_bytes()
+    }
+}
