@@ -103,6 +103,8 @@ pub struct OnlinePlan {
     pub(crate) domains: Vec<Option<Domain>>,
     /// About how many values the key with the most has.
     pub(crate) most_values: f64,
+    /// About how many combinations the last key makes with any one other.
+    pub(crate) pairs_with_last_key: f64,
     /// About how many rows its filters leave, if no join multiplies them.
     pub(crate) joined_rows: f64,
     /// What is read and how each join is made, in lines of words.

@@ -32,10 +32,11 @@ use datafusion::sql::sqlparser::ast::TableFactor;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::dialect::collect::counts_distinct_bytes;
 use super::null_keys::NullKeys;
 use super::sieves::Moved;
 use super::stars::Stars;
-use super::{bulk, correlated, filters, sieves, simplify, using};
+use super::{bulk, correlated, filters, largest_table, sieves, simplify, using};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 /// Again, since a condition may only now have become an equality.
@@ -75,9 +76,25 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(Rule("lower_sieves", Some(ApplyOrder::BottomUp), lower_sieves)),
         Arc::new(PushDownLimit::new()),
-        Arc::new(SingleDistinctToGroupBy::new()),
+        Arc::new(Rule("group_by_distinct_values", Some(ApplyOrder::TopDown), group_by_distinct_values)),
         Arc::new(Rule("drop_unused_columns", None, drop_unused_columns)),
     ])
+}
+
+/// Makes the distinct values of an aggregate a key of a grouping below it. For a count by groups that takes twice the CPU of
+/// collecting each group's values, but it spreads one group over all the workers, which a very large table may need.
+fn group_by_distinct_values(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    const MOST_COLLECTED_ROWS: u64 = 1 << 27;
+    if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = &plan {
+        let can_be_collected = |call: &Expr| matches!(call, Expr::AggregateFunction(it) if counts_distinct_bytes(it, input.schema()));
+        if !group_expr.is_empty()
+            && aggr_expr.iter().any(can_be_collected)
+            && largest_table(input)? <= MOST_COLLECTED_ROWS
+        {
+            return Ok(plan);
+        }
+    }
+    Ok(SingleDistinctToGroupBy::new().rewrite(plan, config)?.data)
 }
 
 /// A name, the order in which it visits the steps unless it takes the whole plan, and what it makes of each.

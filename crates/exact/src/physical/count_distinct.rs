@@ -22,6 +22,8 @@ use hashbrown::{DefaultHashBuilder, HashSet, HashTable};
 const LEAST_COMPACTED_BYTES: usize = 1 << 10;
 /// A buffer may grow to four times its distinct values, but to no more than this beyond twice them.
 const MOST_SLACK_BYTES: usize = 1 << 20;
+/// A hash table takes about so many times the bytes of its entries.
+const TABLE_OVERHEAD: usize = 2;
 /// A cancellation is noticed after at most so many bytes of one buffer.
 const BYTES_BETWEEN_CHECKS: usize = 1 << 20;
 /// A text follows one byte with its length, or else this byte and eight with its length.
@@ -29,14 +31,6 @@ const LONG_TEXT: u8 = u8::MAX;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct CountDistinct;
-
-impl CountDistinct {
-    /// Whether values of this type are equal just when their bytes are.
-    pub fn supports(of: &DataType) -> bool {
-        use DataType::{Date32, Decimal128, Int32, Int64, Timestamp};
-        of.is_string() || matches!(of, Int32 | Date32 | Int64 | Timestamp(..) | Decimal128(..))
-    }
-}
 
 impl AggregateUDFImpl for CountDistinct {
     fn name(&self) -> &str {
@@ -201,6 +195,7 @@ fn text_at(bytes: &[u8], start: usize) -> &[u8] {
 
 fn remove_repeated_numbers<T: Pod + Eq + Hash>(bytes: &mut Vec<u8>) -> Result<usize> {
     let (width, mut kept) = (size_of::<T>(), 0);
+    ballpark_memory::afford(TABLE_OVERHEAD * bytes.len())?;
     let mut seen = HashSet::with_capacity(bytes.len() / width);
     for start in (0..bytes.len()).step_by(width) {
         if start.is_multiple_of(BYTES_BETWEEN_CHECKS) {
@@ -221,6 +216,7 @@ fn remove_repeated_texts(bytes: &mut Vec<u8>) -> Result<usize> {
     while start < bytes.len() {
         (start, count) = (start + text_at(bytes, start).len(), count + 1);
     }
+    ballpark_memory::afford(TABLE_OVERHEAD * count * size_of::<usize>())?;
     let (mut starts, hasher) = (HashTable::with_capacity(count), DefaultHashBuilder::default());
     let (mut start, mut kept, mut next_check) = (0, 0, 0);
     while start < bytes.len() {

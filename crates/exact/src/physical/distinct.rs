@@ -11,6 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::row::{RowConverter, SortField};
+use ballpark_sql::dialect::collect::counts_distinct_bytes;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
@@ -50,12 +51,8 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
             let (name, ours) = (names.save(&expr), Arc::new(AggregateUDF::from(CountTexts)));
             let mut call = expr.clone().unalias();
             match &mut call {
-                Expr::AggregateFunction(AggregateFunction { func, params })
-                    if func.name() == "count"
-                        && params.distinct
-                        && matches!(&params.args[..], [it] if CountDistinct::supports(&it.get_type(&schema)?)) =>
-                {
-                    *func = Arc::new(CountDistinct.into())
+                Expr::AggregateFunction(it) if counts_distinct_bytes(it, &schema) => {
+                    it.func = Arc::new(CountDistinct.into())
                 }
                 Expr::AggregateFunction(it)
                     if is_one(it.func.name(), it.params.distinct, &it.params.args) =>

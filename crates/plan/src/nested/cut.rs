@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::inline::Deferred;
 use super::{Block, split};
-use crate::{ExactPlan, Source, paths};
+use crate::{ExactPlan, OnlinePlan, Source, paths};
 
 pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
 
@@ -54,6 +54,11 @@ pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Bl
         block
     });
     Ok((outer, blocks.collect(), cutter.obstacle))
+}
+
+/// Whether a block whose keys have so many values is likely to have more groups than can be estimated.
+fn are_too_many(values: f64, plan: &OnlinePlan) -> bool {
+    values.min(plan.joined_rows) > 4.0 * MOST_GROUPS as f64
 }
 
 /// What is done with a step's rows.
@@ -122,6 +127,13 @@ impl Cutter<'_> {
         };
         let Some(levels) = split::Levels::of(aggregate)? else { return Err(obstacle) };
         let blocks: Vec<_> = levels.lower.iter().map(|lower| self.block(lower)).try_collect()?;
+        // The exact-only path could not read a block's projections.
+        let has_too_many_pairs = |Block { plan, .. }: &Block| {
+            plan.projections.is_empty() && are_too_many(plan.pairs_with_last_key, plan)
+        };
+        if levels.counts_last_key && blocks.iter().any(has_too_many_pairs) {
+            return Err(Obstacle(TOO_MANY_GROUPS.into()));
+        }
         let scans =
             levels.lower.iter().zip(blocks).map(|(lower, block)| self.scan(lower.clone(), block, true));
         Ok(levels.upper(scans.try_collect()?)?)
@@ -135,7 +147,7 @@ impl Cutter<'_> {
                 Deferred::of(&part, self.avoided)?.map(|(plan, it)| (plan, Some(it))).ok_or(obstacle)?
             }
         };
-        if plan.most_values.min(plan.joined_rows) > 4.0 * MOST_GROUPS as f64 {
+        if are_too_many(plan.most_values, &plan) {
             return obstacle(TOO_MANY_GROUPS);
         }
         let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));

@@ -50,6 +50,8 @@ pub struct Levels<'a> {
     aggregate: &'a Aggregate,
     /// Each has the same columns.
     pub lower: Vec<LogicalPlan>,
+    /// The last key of the lower level is the value of a COUNT(DISTINCT).
+    pub counts_last_key: bool,
     group_by: Vec<Expr>,
     /// Each with whether it adds counts up, and so is zero over no rows.
     calls: Vec<(Expr, bool)>,
@@ -104,6 +106,7 @@ impl<'a> Levels<'a> {
         {
             return Ok(None);
         }
+        let counts_last_key = counted.is_some();
         keys.extend(counted);
         let keys = keys.into_iter().enumerate().map(|(at, expr)| expr.unalias().alias(key(at))).collect_vec();
         let lower = |input: LogicalPlan| {
@@ -112,7 +115,7 @@ impl<'a> Levels<'a> {
         let lower: Vec<_> = inputs.into_iter().map(lower).try_collect()?;
         let unsteady = unsteady_steps(&LogicalPlan::Aggregate(aggregate.clone()));
         let copies_any = lower.iter().map(unsteady_steps).sum::<usize>() > unsteady;
-        Ok((!copies_any).then_some(Self { aggregate, lower, group_by, calls }))
+        Ok((!copies_any).then_some(Self { aggregate, lower, counts_last_key, group_by, calls }))
     }
 
     /// The whole aggregation, from the rows of each of the lower ones.

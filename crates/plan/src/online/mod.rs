@@ -159,8 +159,11 @@ fn laid_out(
         KeyOfAGroup::Filtered => true,
     });
     let domains = query.groups.iter().map(|key| domain::of(key, &scope)).collect();
-    let most_values =
-        query.groups.iter().map(|key| measures::expected_values(key, &scope)).fold(1.0, f64::max);
+    let values = || query.groups.iter().rev().map(|key| measures::expected_values(key, &scope));
+    let (most_values, last) = (values().fold(1.0, f64::max), values().next().unwrap_or(1.0));
+    // Columns are seldom independent, so the one with fewer values counts for their square root.
+    let pairs_with_last_key =
+        values().skip(1).map(|other| last.max(other) * last.min(other).sqrt()).fold(last, f64::max);
     let (mut sums, over_keys, aggregates) = match query.by_key {
         None => summary::sums((&query.groups, &query.aggregates), &chain, &scope)
             .map(|(sums, all)| (sums, None, all))?,
@@ -219,6 +222,7 @@ fn laid_out(
         expected,
         domains,
         most_values,
+        pairs_with_last_key,
         joined_rows,
     };
     let cost = projection::cost(&plan, are_keys_long);

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, LargeBinaryArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::StateFieldsArgs;
-use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use datafusion::logical_expr::{Accumulator, EmitTo, ExprSchemable, GroupsAccumulator};
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::nulls::filtered_null_mask;
 use itertools::Itertools;
 
@@ -47,6 +48,17 @@ pub trait Collector: Clone + Debug + Send + Sync + 'static {
 
 pub fn state_fields(args: &StateFieldsArgs) -> Vec<FieldRef> {
     vec![Field::new(format!("{}[values]", args.name), DataType::LargeBinary, true).into()]
+}
+
+/// Whether it is a COUNT(DISTINCT) of values that are equal just when their bytes are, which a [`Collector`] can count.
+pub fn counts_distinct_bytes(call: &AggregateFunction, schema: &DFSchema) -> bool {
+    use DataType::{Date32, Decimal128, Int32, Int64, Timestamp};
+    let is_plain = |of: DataType| {
+        of.is_string() || matches!(of, Int32 | Date32 | Int64 | Timestamp(..) | Decimal128(..))
+    };
+    call.func.name() == "count"
+        && call.params.distinct
+        && matches!(&call.params.args[..], [value] if value.get_type(schema).is_ok_and(is_plain))
 }
 
 /// Calls `take` with each row that passes the filter and is not NULL.
