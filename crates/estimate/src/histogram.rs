@@ -373,6 +373,23 @@ mod tests {
     }
 
     #[test]
+    fn listed_rows_give_the_same_percentiles_as_their_buckets() {
+        let (mut listed, draw) = (Histograms::default(), |class, slice| Draw::new(class, 0, slice, false));
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        listed.grow(1);
+        for class in [Class::ORDINARY, Class::TAKE_ALL].repeat(KEYS) {
+            let (value, slice) = (random.random_range(-300.0..700.0), random.random_range(0..8));
+            listed.add(0, value, 1.0, random.random_range(0..32), draw(class, slice));
+        }
+        let mut counted = listed.clone();
+        counted.groups[0].count_listed();
+        assert!(listed.groups[0].buckets.is_empty() && bounds(&listed, 0.5).is_some());
+        for p in [0.0, 0.2, 0.5, 0.9] {
+            assert_eq!(listed.percentile(0, p, EVIDENCE, 0.95), counted.percentile(0, p, EVIDENCE, 0.95));
+        }
+    }
+
+    #[test]
     fn a_coarse_histogram_merges_with_a_fine_one() {
         let (mut coarse, mut merged) = (sample(0), sample(1));
         coarse.shrink(100, 0);
