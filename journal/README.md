@@ -20,6 +20,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Winning the rows back](winning-the-rows-back.md). *Its allowances are superseded by [one rule for intervals](one-rule-for-intervals.md).*
 - [Misleading the rule](misleading-the-rule.md)
 - [Percentiles: a histogram, with a variance from bundles of pairs](percentiles.md)
+- [What exact percentiles and distinct counts cost](percentiles-and-distinct-counts.md)
 - [Estimating queries that go on from their groups](nested-queries.md)
 - [Reading less: strata that a query makes for itself](focus.md)
 - [A partner's fraction in a focused query](counting-partners.md)
