@@ -4,8 +4,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use arrow::array::{Array, AsArray, Decimal128Array};
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat};
+use arrow::datatypes::Decimal64Type;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_error::Result;
 use ballpark_memory::{afford, shown_bytes};
@@ -165,6 +167,15 @@ fn schema_of(fields: &[(String, DataType)]) -> SchemaRef {
 pub fn widen(array: &ArrayRef, declared: &DataType) -> Result<ArrayRef> {
     if array.data_type() == declared {
         return Ok(array.clone());
+    }
+    if let (DataType::Decimal64(digits, scale), Some(short)) =
+        (array.data_type(), array.as_primitive_opt::<Decimal64Type>())
+        && *declared == DataType::Decimal128(*digits, *scale)
+    {
+        let values = ballpark_storage::mapped(short.values(), i128::from);
+        return Ok(Arc::new(
+            Decimal128Array::new(values.into(), short.nulls().cloned()).with_data_type(declared.clone()),
+        ));
     }
     Ok(cast_with_options(array, declared, &CastOptions { safe: false, ..CastOptions::default() })?)
 }

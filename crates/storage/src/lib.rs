@@ -24,6 +24,7 @@ mod prefetch;
 mod rows;
 mod schema;
 mod segment;
+mod simd;
 mod sketch;
 mod spare;
 mod store;
@@ -33,7 +34,7 @@ pub use cache::Cache;
 pub use columns::Columns;
 pub use disk::NO_ROOM;
 pub use folder::{create_synced_folder, replace_file, replace_file_with, sync_folder};
-pub use format::stored_integers;
+pub use format::{stored_integers, tidy_dictionaries};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
 pub use logical_type::{LogicalType, canonicalize, stored_field, without_logical_types};
@@ -45,6 +46,7 @@ pub use schema::{
     conform, convert, disguise_of, find_column, normalize, stored_schema, stored_type, undictionary, widens,
 };
 pub use segment::Segment;
+pub use simd::{mapped, vectorized};
 pub use sketch::DistinctSketch;
 pub use spare::Spare;
 pub use store::{Kept, Store};

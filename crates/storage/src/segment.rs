@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::array::StringViewArray;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
@@ -114,6 +115,18 @@ impl Segment {
     /// The rows whose value lies outside the column's [ordinary span](crate::Bulk::ordinary), in order.
     pub fn outliers(&self, column: usize) -> Result<Vec<Outlier>> {
         self.column(column)?.outliers.read(&self.file, self.runs().rows()).map_err(|error| self.blame(error))
+    }
+
+    /// How many distinct strings a column has, if they are stored as codes.
+    pub fn dictionary_len(&self, column: usize) -> Option<usize> {
+        Some(self.column(column).ok()?.encoding.coded()?.1.len())
+    }
+
+    /// The string of each code of such a column. They are decoded at each call.
+    pub fn dictionary(&self, column: usize) -> Result<StringViewArray> {
+        let coded = self.column(column)?.encoding.coded();
+        let (_, entries) = coded.ok_or_else(|| Error::bug(format!("column {column} has no dictionary")))?;
+        Ok(entries.read_all(&self.file).map_err(|error| self.blame(error))?.finish())
     }
 
     /// Every row, in the table's own types, a few megabytes at a time.

@@ -17,6 +17,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
+use ballpark_storage::vectorized;
 use chrono::{Datelike, NaiveDate};
 
 pub const SECOND: i64 = 1_000_000;
@@ -83,7 +84,7 @@ impl Period {
             Self::Hour => times.unary(|time| floor(time, 3_600 * SECOND)),
             Self::Day => times.unary(|time| floor(time, DAY)),
             _ => {
-                let [first, last] = [min(times), max(times)].map(|time| time.unwrap_or(0).div_euclid(DAY));
+                let [first, last] = ends(times).map(|time| time.div_euclid(DAY));
                 if self.length() < DAY || last - first >= times.len() as i64 {
                     return Ok(Arc::new(times.try_unary::<_, TimestampMicrosecondType, _>(|time| {
                         self.start(time).ok_or_else(outside)
@@ -92,12 +93,35 @@ impl Period {
                 let by_day =
                     (first..=last).map(|day| self.start(day.saturating_mul(DAY)).ok_or_else(outside));
                 let by_day = by_day.collect::<Result<Vec<_>>>()?;
+                // A segment spans a few weeks, so its rows are often all of one month.
+                if by_day[0] == by_day[by_day.len() - 1] {
+                    return Ok(Arc::new(TimestampMicrosecondArray::new(
+                        vec![by_day[0]; times.len()].into(),
+                        times.nulls().cloned(),
+                    )));
+                }
                 // What lies under a NULL may be any number.
                 times.unary(|time| by_day.get((time.div_euclid(DAY) - first) as usize).copied().unwrap_or(0))
             }
         };
         Ok(Arc::new(starts))
     }
+}
+
+/// The first and the last of some times, or zeros if there are none.
+fn ends(times: &TimestampMicrosecondArray) -> [i64; 2] {
+    if times.null_count() > 0 || times.is_empty() {
+        return [min(times), max(times)].map(Option::unwrap_or_default);
+    }
+    vectorized(
+        #[inline(always)]
+        || {
+            times
+                .values()
+                .iter()
+                .fold([i64::MAX, i64::MIN], |[first, last], &time| [first.min(time), last.max(time)])
+        },
+    )
 }
 
 pub fn dates(times: &ArrayRef) -> ArrayRef {

@@ -1,22 +1,19 @@
 //! How each stored type becomes streams.
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, StringViewArray};
+use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
 use ballpark_error::{Error, Result};
-use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::coded::{LazyDictionary, code};
 use super::numbers::Numbers;
 use super::text::{Dictionary, Text};
 use super::{Decoded, Selection, Strings, Writer, corrupt};
 use crate::Outlier;
 use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
-
-/// A dictionary stays in memory while its segment is open.
-const MAX_DICTIONARY_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Column {
@@ -69,7 +66,7 @@ pub(crate) enum Encoding {
         codes: Numbers,
         entries: Text,
         #[serde(skip)]
-        dictionary: OnceLock<Dictionary>,
+        dictionary: LazyDictionary,
     },
     Text(Text),
 }
@@ -97,7 +94,7 @@ impl Encoding {
                 Some((codes, entries)) => Self::Coded {
                     codes: stream(codes),
                     entries: Text::write(writer, &entries),
-                    dictionary: OnceLock::new(),
+                    dictionary: LazyDictionary::default(),
                 },
                 None => Self::Text(Text::write(writer, values.as_string_view())),
             },
@@ -114,8 +111,13 @@ impl Encoding {
         streams.into_iter().flatten()
     }
 
+    /// The one stream of a narrow column, or the codes of a coded one.
     pub fn narrow(&self) -> Result<&Numbers> {
-        if let Self::Narrow(numbers) = self { Ok(numbers) } else { Err(wrong_type()) }
+        if let Self::Narrow(numbers) | Self::Coded { codes: numbers, .. } = self {
+            Ok(numbers)
+        } else {
+            Err(wrong_type())
+        }
     }
 
     pub fn read_wide(&self, file: &Contents, at: &Selection, out: &mut Decoded<i128>) -> Result<()> {
@@ -130,21 +132,23 @@ impl Encoding {
     }
 
     pub fn read_strings(&self, file: &Contents, at: &Selection, out: &mut Strings) -> Result<()> {
-        match (self, self.coded(file)?) {
-            (Self::Text(text), _) => text.read(file, at, out),
-            (_, Some((codes, dictionary))) => dictionary.read(file, codes, at, out),
+        match self {
+            Self::Text(text) => text.read(file, at, out),
+            Self::Coded { codes, entries, dictionary } => {
+                dictionary.get(file, entries)?.read(file, codes, at, out)
+            }
             _ => Err(wrong_type()),
         }
     }
 
-    /// The codes and what they stand for, if this is a column of coded strings.
-    pub fn coded(&self, file: &Contents) -> Result<Option<(&Numbers, &Dictionary)>> {
-        let Self::Coded { codes, entries, dictionary } = self else { return Ok(None) };
-        let dictionary = match dictionary.get() {
-            Some(decoded) => decoded,
-            None => entries.read_dictionary(file).map(|read| dictionary.get_or_init(|| read))?,
-        };
-        Ok(Some((codes, dictionary)))
+    /// The codes and the strings that they stand for, if this is a column of coded strings.
+    pub fn coded(&self) -> Option<(&Numbers, &Text)> {
+        if let Self::Coded { codes, entries, .. } = self { Some((codes, entries)) } else { None }
+    }
+
+    pub fn dictionary(&self, file: &Contents) -> Result<Arc<Dictionary>> {
+        let Self::Coded { entries, dictionary, .. } = self else { return Err(wrong_type()) };
+        dictionary.get(file, entries)
     }
 }
 
@@ -166,25 +170,6 @@ pub fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
 
 fn each<T: ArrowPrimitiveType>(values: &dyn Array, convert: impl Fn(T::Native) -> i64) -> Vec<i64> {
     values.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect()
-}
-
-/// A code for each value and the string of each code, unless the strings are too many to be worth it.
-fn code(values: &StringViewArray) -> Option<(Vec<i64>, StringViewArray)> {
-    let mut known: HashMap<&str, i64, foldhash::fast::RandomState> = HashMap::default();
-    let (mut codes, mut entries, mut bytes) = (Vec::with_capacity(values.len()), Vec::new(), 0);
-    for value in values {
-        codes.push(value.map_or(0, |value| {
-            *known.entry(value).or_insert_with(|| {
-                entries.push(value);
-                bytes += size_of::<u128>() + value.len();
-                entries.len() as i64 - 1
-            })
-        }));
-        if bytes > MAX_DICTIONARY_BYTES || entries.len() > values.len() / 2 {
-            return None;
-        }
-    }
-    Some((codes, StringViewArray::from_iter_values(entries)))
 }
 
 fn wrong_type() -> Error {

@@ -12,6 +12,7 @@
 //! file holds, reading it gives values or the transient error `corrupt`.
 
 mod ahead;
+mod coded;
 mod column;
 mod grid;
 mod line;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
+pub use coded::tidy_dictionaries;
 pub use column::stored_integers;
 pub(crate) use column::{Column, Encoding, Outliers};
 pub(crate) use line::Line;

@@ -24,14 +24,17 @@ use super::pages::{Pages, Writer};
 use super::pinned::{Copies, Pinned};
 use super::{Ahead, Line, Need, Selection, corrupt, fetch};
 use crate::paging::{Contents, NO_STOP};
+use crate::simd::{extend_mapped, vectorized};
 
 /// One block of the packer: 256 values.
 pub(crate) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
 /// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
 /// it a loop whose length the processor cannot predict.
 const BLOCK: usize = 16;
-/// Among more pinned values than this, finding one takes as long as unpacking a page that is in memory.
+/// So few pinned values are searched in next to no time.
 const FEW_PINNED: usize = 128;
+/// A read is taken to be of outliers if a pinned value is among so many of its first.
+const TRIED_FOR_PINNED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
@@ -126,7 +129,7 @@ impl Numbers {
         pages: &mut Vec<&'a [u8]>,
     ) -> Result<()> {
         let Some(stored) = self.pages().filter(|pages| pages.is_resident(file)) else { return Ok(()) };
-        let (copies, mut unlisted) = (self.copies(file, true)?, 0);
+        let (copies, mut unlisted) = (self.copies(file, at, true)?, 0);
         let mut list = |first: u32, last: u32| {
             let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
             let is_pinned = || copies.is_some_and(|copies| copies.of_range(&(first..last + 1)).is_some());
@@ -155,21 +158,37 @@ impl Numbers {
         if let Some(need) = self.cursor_need(file, at).filter(|_| !cursor.is_fetched) {
             fetch(&[Need { pinned: self.pinned.as_ref(), ..need }], false, NO_STOP)?;
         }
-        cursor.copies = self.copies(file, cursor.is_fetched)?;
+        cursor.copies = self.copies(file, at, cursor.is_fetched)?;
         (cursor.ahead, cursor.is_fetched) = (Some(ahead), true);
-        match at {
-            Selection::Ranges(ranges) => {
-                ranges.iter().try_for_each(|range| cursor.read_range(range.clone(), out, &convert))
-            }
-            Selection::List(list) => cursor.read_list(list, out, convert),
-        }
+        vectorized(
+            #[inline(always)]
+            || match at {
+                Selection::Ranges(ranges) => {
+                    for range in ranges {
+                        cursor.read_range(range.clone(), out, &convert)?;
+                    }
+                    Ok(())
+                }
+                Selection::List(list) => cursor.read_list(list, out, convert),
+            },
+        )
     }
 
-    /// The pinned values, where they are worth looking at.
+    /// The pinned values, if they are worth looking at for this read.
     #[inline]
-    fn copies(&self, file: &Contents, is_resident: bool) -> Result<Option<&Copies>> {
-        let pinned = self.pinned.as_ref().filter(|pinned| !is_resident || pinned.len() <= FEW_PINNED);
-        pinned.map(|pinned| pinned.copies(file)).transpose()
+    fn copies(&self, file: &Contents, at: &Selection, is_resident: bool) -> Result<Option<&Copies>> {
+        let Some(pinned) = &self.pinned else { return Ok(None) };
+        if !is_resident || pinned.len() <= FEW_PINNED {
+            return pinned.copies(file).map(Some);
+        }
+        // Where a page has many of the values, unpacking it is quicker than finding each.
+        let Selection::List(list) = at else { return Ok(None) };
+        let spanned = list.last().map_or(0, |last| last - list[0]) as usize;
+        if list.len() > TRIED_FOR_PINNED + spanned / BLOCK {
+            return Ok(None);
+        }
+        let copies = pinned.copies(file)?;
+        Ok(list.iter().take(TRIED_FOR_PINNED).any(|&index| copies.has(index)).then_some(copies))
     }
 }
 
@@ -190,6 +209,12 @@ impl<T> Decoded<T> {
         (self.values, nulls.filter(|nulls| nulls.null_count() > 0))
     }
 
+    #[inline(always)]
+    fn extend(&mut self, from: &[u32], convert: impl Fn(u32) -> T) {
+        extend_mapped(&mut self.values, from, convert);
+    }
+
+    #[inline]
     pub(super) fn push(&mut self, value: T, valid: bool) {
         if !valid {
             self.validity().append(false);
@@ -238,7 +263,7 @@ impl<'a> Cursor<'a> {
         Ok(low.partition_point(|&distance| self.at_distance(distance.into()) < value) as u32)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_range<T>(
         &mut self,
         Range { mut start, end }: Range<u32>,
@@ -260,18 +285,17 @@ impl<'a> Cursor<'a> {
             match self.short_cut() {
                 Some(value_of) if slots.len() <= BLOCK => {
                     let len = out.values.len() + slots.len();
-                    out.values.extend(self.low[first..][..BLOCK].iter().map(|&low| convert(value_of(low))));
+                    out.extend(&self.low[first..][..BLOCK], |low| convert(value_of(low)));
                     out.values.truncate(len);
                 }
-                Some(value_of) => {
-                    out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low))))
-                }
+                Some(value_of) => out.extend(&self.low[slots], |low| convert(value_of(low))),
                 None => out.values.extend(slots.map(|slot| convert(self.value(slot)))),
             }
         }
         Ok(())
     }
 
+    #[inline(always)]
     fn read_list<T>(&mut self, list: &[u32], out: &mut Decoded<T>, convert: impl Fn(i64) -> T) -> Result<()> {
         for here in by_page(list) {
             let last = here[here.len() - 1];
@@ -283,10 +307,17 @@ impl<'a> Cursor<'a> {
             let slots = here.iter().map(|&index| index as usize % PAGE_VALUES);
             if let Some(validity) = &self.validity {
                 let builder = out.validity();
-                slots.clone().for_each(|slot| builder.append(get_bit(validity, slot)));
+                for some in here.chunks(64) {
+                    let is_valid = |index: u32| u64::from(get_bit(validity, index as usize % PAGE_VALUES));
+                    builder.append_word(
+                        some.iter().rfold(0, |word, &index| word << 1 | is_valid(index)),
+                        some.len(),
+                    );
+                }
             }
             if let Some(value_of) = self.short_cut() {
-                out.values.extend(slots.map(|slot| convert(value_of(self.low[slot]))));
+                let low = &self.low;
+                out.extend(here, |index| convert(value_of(low[index as usize % PAGE_VALUES])));
             } else {
                 out.values.extend(slots.map(|slot| convert(self.value(slot))));
             }
@@ -301,6 +332,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Most pages need only a 32-bit multiplication and an addition, which vectorise.
+    #[inline(always)]
     fn short_cut(&self) -> Option<impl Fn(u32) -> i64 + use<>> {
         let (least, step) =
             (self.least, u32::try_from(self.numbers.step).ok().filter(|_| self.high.is_none())?);

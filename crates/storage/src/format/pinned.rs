@@ -18,6 +18,9 @@ use crate::paging::Contents;
 /// More values than this are read from their page.
 pub(crate) const MOST_READ_TOGETHER: usize = 64;
 
+/// Copies are found by stretches of 1,024 indexes, which have some 16 each: one line of a cache.
+const STRETCH_BITS: u32 = 10;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Pinned {
     /// One page of postcard: how far each index is from the one before, and its value.
@@ -29,7 +32,7 @@ pub(super) struct Pinned {
 
 /// Some four bytes for each, since they compete for memory with a cache that may hold only a tenth of the column.
 pub(super) struct Copies {
-    /// The low half of each index, and for each high half, where its indexes begin.
+    /// The low half of each index, and for each stretch, where its indexes begin.
     lows: Box<[u16]>,
     starts: Box<[u32]>,
     /// How far each value is from the least, in `width` bytes. Eight more follow the last.
@@ -85,10 +88,12 @@ impl Copies {
         let least = values.iter().copied().min().unwrap_or(0);
         let distances = values.iter().map(|value| value.abs_diff(least));
         let width = distances.clone().max().unwrap_or(0).checked_ilog(256).map_or(1, |it| it as usize + 1);
-        let highs = 0..=indexes.last().map_or(0, |last| last >> 16) + 1;
+        let highs = 0..=indexes.last().map_or(0, |last| last >> STRETCH_BITS) + 1;
         Self {
             lows: indexes.iter().map(|&index| index as u16).collect(),
-            starts: highs.map(|high| indexes.partition_point(|index| index >> 16 < high) as u32).collect(),
+            starts: highs
+                .map(|high| indexes.partition_point(|index| index >> STRETCH_BITS < high) as u32)
+                .collect(),
             distances: distances
                 .flat_map(|it| it.to_le_bytes().into_iter().take(width))
                 .chain([0; 8])
@@ -96,6 +101,10 @@ impl Copies {
             width,
             least,
         }
+    }
+
+    pub fn has(&self, index: u32) -> bool {
+        self.place(index).is_some()
     }
 
     /// If every one of them is here.
@@ -122,7 +131,8 @@ impl Copies {
 
     #[inline]
     fn place(&self, index: u32) -> Option<usize> {
-        let [start, end] = self.starts.get(index as usize >> 16..)?.first_chunk()?.map(|at| at as usize);
+        let [start, end] =
+            self.starts.get(index as usize >> STRETCH_BITS..)?.first_chunk()?.map(|at| at as usize);
         Some(start + self.lows[start..end].binary_search(&(index as u16)).ok()?)
     }
 

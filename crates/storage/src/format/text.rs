@@ -44,7 +44,7 @@ impl Text {
         }
         let mut lengths = self.lengths.cursor(file);
         let mut long_strings: Vec<u8> = Vec::new();
-        let (mut page, mut bytes) = (usize::MAX, Vec::new());
+        let (mut page, mut bytes, mut is_ascii) = (usize::MAX, Vec::new(), false);
         // The string that the cursor has reached, where it lies in its page, and its view.
         let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
         for index in at.iter() {
@@ -55,13 +55,16 @@ impl Text {
                     content.clone_into(&mut bytes);
                     Some(())
                 })?;
+                is_ascii = bytes.is_ascii();
             }
             if next <= index {
                 for passed in next..=index {
                     let length = lengths.get(passed)? as u32 * u32::from(lengths.is_valid(passed));
                     place = place.end..place.end + length as usize;
                 }
-                let string = bytes.get(place.clone()).filter(|string| str::from_utf8(string).is_ok());
+                let string = bytes
+                    .get(place.clone())
+                    .filter(|string| is_ascii || string.is_ascii() || str::from_utf8(string).is_ok());
                 let string = string.ok_or_else(|| corrupt("a string is malformed"))?;
                 view = make_view(string, out.buffers.len() as u32, long_strings.len() as u32);
                 if string.len() > INLINE_BYTES as usize {
@@ -80,9 +83,18 @@ impl Text {
         Ok(())
     }
 
+    pub fn len(&self) -> usize {
+        (self.lengths.len() as usize).min(MAX_ROWS)
+    }
+
+    pub fn read_all(&self, file: &Contents) -> Result<Strings> {
+        let mut strings = Strings::with_capacity(self.len());
+        self.read(file, &Selection::range(0..self.len() as u32), &mut strings)?;
+        Ok(strings)
+    }
+
     pub fn read_dictionary(&self, file: &Contents) -> Result<Dictionary> {
-        let mut entries = Strings::with_capacity(0);
-        self.read(file, &Selection::range(0..self.lengths.len().min(MAX_ROWS as u32)), &mut entries)?;
+        let mut entries = self.read_all(file)?;
         Ok(Dictionary { views: entries.views.values, long_strings: entries.buffers.pop() })
     }
 }
@@ -96,6 +108,10 @@ pub(crate) struct Dictionary {
 impl Dictionary {
     pub fn len(&self) -> usize {
         self.views.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.views) + self.long_strings.as_ref().map_or(0, Buffer::len)
     }
 
     /// Appends every entry, in the order of their codes.

@@ -10,7 +10,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, RecordBatchOptions, UInt32Array,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::*;
 use ballpark_error::{Error, Result};
@@ -20,7 +22,7 @@ use crate::format::{Ahead, Decoded, Encoding, Numbers, Selection, Strings};
 use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 use crate::{Position, Segment};
-use piece::Piece;
+use piece::{Piece, set_bits};
 
 /// Ranges that are shorter than this on average are quicker to read as a list of rows.
 const SHORT_RANGE: usize = 12;
@@ -149,11 +151,9 @@ impl Rows {
     pub fn filter(&self, keep: &BooleanBuffer) -> Rows {
         assert_eq!(keep.len(), self.len, "a filter needs one bit for each row");
         let (mut kept, mut start) = (Rows::new(), 0);
-        let mut offsets = Vec::new();
         for piece in &self.pieces {
-            offsets.clear();
-            offsets.extend(keep.slice(start, piece.rows.len()).set_indices_u32());
-            kept.push_piece(piece.pick(&offsets));
+            let words: Vec<u64> = keep.slice(start, piece.rows.len()).bit_chunks().iter_padded().collect();
+            kept.push_piece(piece.pick(&set_bits(&words)));
             start += piece.rows.len();
         }
         kept
@@ -162,7 +162,8 @@ impl Rows {
     /// The rows whose stored integer is from `low` to `high`. NULL fails. Nothing is read from a segment
     /// whose range decides the matter.
     pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Rows> {
-        let test = |value: i64| value.wrapping_sub(low) as u64 <= high.abs_diff(low);
+        let width = high.abs_diff(low);
+        let test = move |value: i64| value.wrapping_sub(low) as u64 <= width;
         let mut kept = Rows::new();
         self.each_piece(|piece| {
             let (stored, info) = (piece.segment.column(column)?, piece.segment.info());
@@ -220,6 +221,51 @@ impl Rows {
         }
     }
 
+    /// The rows of a coded column whose code passes. `passes` has a verdict for each entry of a segment's dictionary.
+    fn with_codes<'a>(
+        &self,
+        column: usize,
+        null_passes: bool,
+        passes: impl Fn(&Segment) -> &'a [bool],
+    ) -> Result<Rows> {
+        let mut kept = Rows::new();
+        self.each_piece(|piece| {
+            let (stored, passes) = (piece.segment.column(column)?, passes(&piece.segment));
+            let codes = (stored.encoding.narrow()?, stored.per_run);
+            kept.push_piece(if passes.len() <= u32::BITS as usize {
+                // A shift vectorises, where a look into a table does not.
+                let bits = passes.iter().rfold(0_u32, |bits, &passes| bits << 1 | u32::from(passes));
+                piece.passing(codes, move |code| bits.wrapping_shr(code as u32) & 1 == 1, null_passes)?
+            } else {
+                piece.passing(codes, move |code| passes.get(code as usize) == Some(&true), null_passes)?
+            });
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
+    /// A coded column in the caller's own codes. `translation` gives one for each entry of a segment's
+    /// [dictionary](Segment::dictionary). The result is `None` if it has none for some segment.
+    pub fn codes<'a>(
+        &self,
+        column: usize,
+        translation: impl Fn(&Segment) -> Option<&'a [u32]>,
+    ) -> Result<Option<UInt32Array>> {
+        let translations: Option<Vec<_>> =
+            self.pieces.iter().map(|piece| translation(&piece.segment)).collect();
+        let Some(translations) = translations else { return Ok(None) };
+        let (mut codes, nulls) =
+            self.read_numbers(|piece| piece.numbers_of(column), |code| code as u32)?.finish();
+        let mut start = 0;
+        for (piece, translation) in self.pieces.iter().zip(translations) {
+            let codes = &mut codes[start..][..piece.rows.len()];
+            // Only a NULL has a code with no entry.
+            codes.iter_mut().for_each(|code| *code = translation.get(*code as usize).copied().unwrap_or(0));
+            start += codes.len();
+        }
+        Ok(Some(UInt32Array::new(codes.into(), nulls)))
+    }
+
     /// Cuts the rows into runs within which the shard key, the label and `columns` do not change. Each NULL key
     /// begins a run.
     ///
@@ -261,24 +307,20 @@ impl Rows {
         let mut entries_of = HashMap::new();
         for Piece { segment, .. } in &self.pieces {
             if let Entry::Vacant(unseen) = entries_of.entry(segment.info().id) {
-                let coded = segment.column(column)?.encoding.coded(segment.contents())?;
-                let few = coded.filter(|(_, dictionary)| listed + dictionary.len() <= self.len / 2);
-                let Some((codes, dictionary)) = few else { return Ok(None) };
+                let encoding = &segment.column(column)?.encoding;
+                let few = encoding.coded().filter(|(_, entries)| listed + entries.len() <= self.len / 2);
+                if few.is_none() {
+                    return Ok(None);
+                }
+                let dictionary = encoding.dictionary(segment.contents())?;
                 dictionary.list(&mut entries);
-                unseen.insert((codes, listed..listed + dictionary.len()));
+                unseen.insert(listed..listed + dictionary.len());
                 listed += dictionary.len();
             }
         }
         let passes: Vec<bool> = test(Arc::new(entries.finish()))?.iter().collect();
-        let mut kept = Rows::new();
-        for piece in &self.pieces {
-            let (codes, entries) = &entries_of[&piece.segment.info().id];
-            let (null_passes, passes) = (passes[0], &passes[entries.clone()]);
-            let test = |code: i64| passes.get(code as usize) == Some(&true);
-            let per_run = piece.segment.column(column)?.per_run;
-            kept.push_piece(piece.passing((codes, per_run), test, null_passes)?);
-        }
-        Ok(Some(kept))
+        self.with_codes(column, passes[0], |segment| &passes[entries_of[&segment.info().id].clone()])
+            .map(Some)
     }
 
     /// Does `work` on each piece, and names the segment in any error.

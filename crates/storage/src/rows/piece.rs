@@ -12,6 +12,7 @@ use ballpark_error::Result;
 
 use crate::Segment;
 use crate::format::{Column, Decoded, Numbers, Selection};
+use crate::vectorized;
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -200,13 +201,40 @@ fn offsets_where(tests: &[bool]) -> Vec<u32> {
         words.iter().map(|word| word.as_chunks().0.iter().rfold(0, |all, eight| all << 8 | bits(eight)));
     let words: Vec<u64> =
         words.chain([rest.iter().rfold(0, |all, &bit| all << 1 | u64::from(bit))]).collect();
-    let mut offsets = Vec::with_capacity(words.iter().map(|word| word.count_ones() as usize).sum());
-    for (first, mut word) in (0..).step_by(64).zip(words) {
-        offsets.extend((0..word.count_ones()).map(|_| {
-            let offset = first + word.trailing_zeros();
-            word &= word - 1;
-            offset
-        }));
+    set_bits(&words)
+}
+
+/// For each byte, the places of its set bits.
+static PLACES: [[u8; 8]; 256] = {
+    let (mut places, mut at) = ([[0; 8]; 256], 0);
+    while at < 256 * 8 {
+        let (byte, bit): (usize, usize) = (at / 8, at % 8);
+        if byte >> bit & 1 == 1 {
+            places[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u8;
+        }
+        at += 1;
     }
-    offsets
+    places
+};
+
+/// The offset of each set bit. Each byte writes eight, and the next overwrites the excess, so no branch depends on it.
+pub(super) fn set_bits(words: &[u64]) -> Vec<u32> {
+    vectorized(
+        #[inline(always)]
+        || {
+            let mut offsets = vec![0; words.iter().fold(8, |count, word| count + word.count_ones() as usize)];
+            let mut len = 0;
+            for (at, word) in words.iter().enumerate().filter(|(_, word)| **word != 0) {
+                for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
+                    let first = (64 * at + 8 * nth) as u32;
+                    for (offset, place) in offsets[len..len + 8].iter_mut().zip(PLACES[usize::from(byte)]) {
+                        *offset = first + u32::from(place);
+                    }
+                    len += byte.count_ones() as usize;
+                }
+            }
+            offsets.truncate(len);
+            offsets
+        },
+    )
 }
