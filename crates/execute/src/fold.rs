@@ -10,7 +10,8 @@ use ballpark_sql::Scalar;
 
 use crate::dictionary::Keys;
 use crate::frame::{Frame, concatenate};
-use crate::numbers::{Numbers, Sums};
+use crate::numbers::Numbers;
+use crate::sums::Sums;
 
 /// A fold that may repeat a key starts afresh at this many, which bounds its memory.
 const MOST_KEYS: usize = 1 << 20;
@@ -24,7 +25,7 @@ pub struct HashFold<'a> {
     /// Whether rows differ in their draws, and must then stay apart.
     is_labelled: bool,
     keys: Keys,
-    sums: Vec<Sums>,
+    sums: Sums,
     /// The first row of each key, with no columns.
     firsts: Frame,
 }
@@ -37,7 +38,7 @@ impl<'a> HashFold<'a> {
             polynomials: sums,
             is_labelled,
             keys: Keys::new(types.chain(is_labelled.then_some(DataType::UInt32)).collect()),
-            sums: sums.iter().map(Sums::new).collect(),
+            sums: Sums::new(sums),
             firsts: Frame::EMPTY,
         }
     }
@@ -51,11 +52,9 @@ impl<'a> HashFold<'a> {
         let firsts = frame.derive(firsts.values(), Vec::new());
         self.firsts.draws.extend(firsts.draws);
         self.firsts.positions.extend(firsts.positions);
-        for (sums, polynomial) in self.sums.iter_mut().zip(self.polynomials) {
-            sums.grow(self.keys.len());
-            sums.add(&frame.numbers(polynomial)?, &ids)?;
-        }
-        Ok(())
+        let numbers: Vec<_> = self.polynomials.iter().map(|sum| frame.numbers(sum)).collect::<Result<_>>()?;
+        self.sums.resize(self.keys.len());
+        self.sums.add(&numbers, &ids)
     }
 
     /// Makes room at once for so many keys, if it has none yet.
@@ -72,11 +71,11 @@ impl<'a> HashFold<'a> {
     }
 
     pub fn drain(&mut self) -> Result<Frame> {
-        let Self { keys, sums, firsts, .. } =
+        let Self { keys, mut sums, firsts, .. } =
             std::mem::replace(self, Self::new(self.scalars, self.polynomials, self.is_labelled));
         let mut columns = keys.columns()?;
         columns.truncate(self.scalars.len());
-        columns.extend(sums.iter().map(|sums| sums.numbers().into_array()));
+        columns.extend(sums.drain().into_iter().map(Numbers::into_array));
         Ok(Frame { columns, ..firsts })
     }
 }

@@ -22,6 +22,7 @@ mod scan;
 pub mod shuffle;
 mod sieve;
 mod steps;
+mod sums;
 mod tally;
 mod totals;
 

@@ -5,17 +5,23 @@
 //! runs unchecked on 64 bits. Otherwise it runs checked on 128, and an overflow is an error.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{
+    ArrowNativeType, ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int16Type,
+    Int32Type, Int64Type,
+};
 use ballpark_error::{Error, Result};
 use ballpark_plan::Polynomial;
 use ballpark_sql::{EXACT_SUM, Scalar};
+use ballpark_storage::{mapped, vectorized};
 use itertools::izip;
 use multiversion::multiversion;
+
+use crate::frame::{FRAME_ROWS, truths};
 
 /// One number for each row. Decimals are unscaled, and NULL is zero.
 #[derive(Clone, Debug)]
@@ -25,7 +31,7 @@ pub enum Numbers {
     Float(ScalarBuffer<f64>),
 }
 
-fn overflow() -> Error {
+pub fn overflow() -> Error {
     Error::overflow("a sum or a product needs more than 38 digits")
 }
 
@@ -35,19 +41,23 @@ impl Numbers {
             let array = array.as_primitive::<T>();
             match array.null_count() {
                 0 => array.values().clone(),
-                _ => array.iter().map(Option::unwrap_or_default).collect(),
+                _ => zero_nulls(array.values().to_vec(), array),
             }
         }
+        fn widened<T: ArrowPrimitiveType<Native: Into<i64>>>(array: &ArrayRef) -> Numbers {
+            Numbers::Narrow(zero_nulls(mapped(array.as_primitive::<T>().values(), Into::into), array))
+        }
         Ok(match array.data_type() {
+            DataType::Boolean => Self::Narrow(zero_unless(vec![1; array.len()], &truths(array)?).into()),
+            DataType::Int16 => widened::<Int16Type>(array),
+            DataType::Int32 => widened::<Int32Type>(array),
             DataType::Int64 => Self::Narrow(values::<Int64Type>(array)),
             DataType::Decimal64(..) => Self::Narrow(values::<Decimal64Type>(array)),
             DataType::Decimal128(..) => Self::narrowest(values::<Decimal128Type>(array)),
             DataType::Float64 => Self::Float(values::<Float64Type>(array)),
             DataType::Float16 | DataType::Float32 => Self::of(&cast(array, &DataType::Float64)?)?,
             DataType::UInt64 => Self::of(&cast(array, &EXACT_SUM)?)?,
-            of if of.is_integer() || matches!(of, DataType::Boolean | DataType::Null) => {
-                Self::of(&cast(array, &DataType::Int64)?)?
-            }
+            of if of.is_integer() || of.is_null() => Self::of(&cast(array, &DataType::Int64)?)?,
             other => return Err(Error::user("unsupported", format!("cannot sum values of type {other}"))),
         })
     }
@@ -67,7 +77,12 @@ impl Numbers {
         mut factor: impl FnMut(&Scalar) -> Result<ArrayRef>,
     ) -> Result<Self> {
         if polynomial.is_one() {
-            return Ok(Self::Narrow(vec![1; rows].into()));
+            static ONES: LazyLock<ScalarBuffer<i64>> = LazyLock::new(|| vec![1; FRAME_ROWS].into());
+            return Ok(Self::Narrow(if rows <= FRAME_ROWS {
+                ONES.slice(0, rows)
+            } else {
+                vec![1; rows].into()
+            }));
         }
         let mut terms = Vec::with_capacity(polynomial.terms.len());
         for term in &polynomial.terms {
@@ -128,14 +143,14 @@ impl Numbers {
     }
 
     /// No value is larger in magnitude. Infinite unless the numbers are narrow.
-    fn largest(&self) -> f64 {
+    pub fn largest(&self) -> f64 {
         match self {
             Self::Narrow(values) => magnitude_bits(values) as f64 + 1.0,
             _ => f64::INFINITY,
         }
     }
 
-    fn wide(&self) -> Cow<'_, [i128]> {
+    pub fn wide(&self) -> Cow<'_, [i128]> {
         match self {
             Self::Narrow(values) => values.iter().map(|&value| i128::from(value)).collect(),
             Self::Wide(values) => Cow::Borrowed(values),
@@ -152,8 +167,29 @@ impl Numbers {
     }
 }
 
+fn zero_nulls<T: ArrowNativeType>(values: Vec<T>, array: &dyn Array) -> ScalarBuffer<T> {
+    match array.nulls() {
+        Some(nulls) => zero_unless(values, nulls.inner()).into(),
+        None => values.into(),
+    }
+}
+
+fn zero_unless<T: ArrowNativeType>(mut values: Vec<T>, keep: &BooleanBuffer) -> Vec<T> {
+    vectorized(
+        #[inline(always)]
+        || {
+            for (values, word) in values.chunks_mut(64).zip(keep.bit_chunks().iter_padded()) {
+                for (bit, value) in values.iter_mut().enumerate() {
+                    *value = std::hint::select_unpredictable(word >> bit & 1 == 1, *value, T::default());
+                }
+            }
+        },
+    );
+    values
+}
+
 /// Half of what 64 bits hold, which leaves room for rounding in the bound itself.
-const NARROW_LIMIT: f64 = (1_u64 << 62) as f64;
+pub const NARROW_LIMIT: f64 = (1_u64 << 62) as f64;
 
 struct Product {
     coefficient: i128,
@@ -233,89 +269,6 @@ fn add_floats(terms: &[Product], rows: usize) -> Vec<f64> {
     sum
 }
 
-/// A running sum for each group. Exact ones are narrow until one overflows, since more of those fit in a cache.
-#[derive(Clone, Debug)]
-pub enum Sums {
-    Narrow(Vec<i64>),
-    Wide(Vec<i128>),
-    Float(Vec<f64>),
-}
-
-impl Sums {
-    pub fn new(of: &Polynomial) -> Self {
-        if of.is_exact() { Self::Narrow(Vec::new()) } else { Self::Float(Vec::new()) }
-    }
-
-    pub fn grow(&mut self, groups: usize) {
-        match self {
-            Self::Narrow(sums) => sums.resize(groups, 0),
-            Self::Wide(sums) => sums.resize(groups, 0),
-            Self::Float(sums) => sums.resize(groups, 0.0),
-        }
-    }
-
-    /// Adds row `i` to the group `groups[i]`.
-    pub fn add(&mut self, numbers: &Numbers, groups: &[u32]) -> Result<()> {
-        let added = match (&mut *self, numbers) {
-            (Self::Float(sums), numbers) => {
-                numbers.floats().iter().zip(groups).for_each(|(value, &group)| sums[group as usize] += value);
-                return Ok(());
-            }
-            (_, Numbers::Float(_)) => return Err(Error::bug("a float was added to an exact sum")),
-            (Self::Narrow(sums), Numbers::Narrow(values)) => {
-                match add_until_overflow(sums, values, groups, i64::checked_add) {
-                    Some(row) => row,
-                    None => return Ok(()),
-                }
-            }
-            _ => 0,
-        };
-        if let Self::Narrow(sums) = self {
-            *self = Self::Wide(sums.iter().map(|&sum| sum.into()).collect());
-        }
-        let Self::Wide(sums) = self else { unreachable!("they have been widened") };
-        let overflowed =
-            add_until_overflow(sums, &numbers.wide()[added..], &groups[added..], i128::checked_add);
-        overflowed.map_or(Ok(()), |_| Err(overflow()))
-    }
-
-    /// Leaves no groups.
-    pub fn drain(&mut self) -> Numbers {
-        let numbers = self.numbers();
-        self.grow(0);
-        numbers
-    }
-
-    /// The sums in their declared type.
-    pub fn declared(&self) -> ArrayRef {
-        match self.numbers() {
-            floats @ Numbers::Float(_) => floats.into_array(),
-            exact => Numbers::Wide(exact.wide().into_owned().into()).into_array(),
-        }
-    }
-
-    pub fn numbers(&self) -> Numbers {
-        match self {
-            Self::Narrow(sums) => Numbers::Narrow(sums.clone().into()),
-            Self::Wide(sums) => Numbers::narrowest(sums.clone().into()),
-            Self::Float(sums) => Numbers::Float(sums.clone().into()),
-        }
-    }
-}
-
-/// Returns the first row that could not be added.
-fn add_until_overflow<T: Copy>(
-    sums: &mut [T],
-    values: &[T],
-    groups: &[u32],
-    add: impl Fn(T, T) -> Option<T>,
-) -> Option<usize> {
-    values.iter().zip(groups).position(|(&value, &group)| {
-        let sum = &mut sums[group as usize];
-        add(*sum, value).map(|more| *sum = more).is_none()
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use ballpark_plan::Term;
@@ -336,14 +289,6 @@ mod tests {
         let huge = vec![Some(1 << 60)];
         assert_eq!(product_of(&[huge.clone(), huge.clone()]).unwrap(), [-3 << 120]);
         assert_eq!(product_of(&[huge.clone(), huge.clone(), huge]).unwrap_err().code, "overflow");
-    }
-
-    #[test]
-    fn a_sum_widens_in_mid_frame_and_loses_no_row() {
-        let mut sums = Sums::Narrow(vec![0; 2]);
-        sums.add(&Numbers::Narrow(vec![i64::MAX, 5, 2, 7].into()), &[0, 1, 0, 1]).unwrap();
-        assert_eq!(*sums.numbers().wide(), [i128::from(i64::MAX) + 2, 12]);
-        assert_eq!(sums.add(&Numbers::Wide(vec![i128::MAX].into()), &[1]).unwrap_err().code, "overflow");
     }
 
     #[test]

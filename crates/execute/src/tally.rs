@@ -7,13 +7,14 @@ use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::{Draw, Mark};
-use ballpark_plan::{Measure, Recipe};
+use ballpark_plan::Recipe;
 use hashbrown::HashMap;
 use itertools::izip;
 
 use crate::Totals;
 use crate::frame::Frame;
-use crate::numbers::Sums;
+use crate::sums::Sums;
+use crate::totals::sums_of;
 
 const NO_PAIR: u32 = u32::MAX;
 const UNKNOWN: u32 = u32::MAX;
@@ -31,44 +32,26 @@ pub struct Tally<'a> {
     /// All the slots of those that have, by group and pair.
     others: HashMap<u64, u32>,
     /// For each measure that is a sum, two for each slot: one for either slice.
-    sums: Vec<Option<Sums>>,
+    sums: Sums,
     /// Of the current batch.
     partition: u32,
 }
 
 impl<'a> Tally<'a> {
     pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
-        let sums =
-            |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
         let (slots, latest, has_others, others) = Default::default();
-        Self {
-            recipe,
-            totals,
-            slots,
-            latest,
-            has_others,
-            others,
-            sums: recipe.measures.iter().map(sums).collect(),
-            partition: 0,
-        }
+        Self { recipe, totals, slots, latest, has_others, others, sums: sums_of(recipe), partition: 0 }
     }
 
     pub fn add(&mut self, frame: &Frame, partition: u32) -> Result<()> {
         self.partition = partition;
-        let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
+        let (ids, values) = self.totals.measure(self.recipe, frame)?;
         self.latest.resize(self.totals.groups(), (NO_PAIR, 0));
         self.has_others.resize(self.totals.groups(), false);
         let slices = self.slices(&ids, &frame.draws);
-        for (at, measure) in self.recipe.measures.iter().enumerate() {
-            match (measure, &mut self.sums[at]) {
-                (Measure::Sum(polynomial), Some(sums)) => {
-                    sums.grow(2 * self.slots.len());
-                    sums.add(&frame.numbers(polynomial)?, &slices)?;
-                }
-                (Measure::Min(of) | Measure::Max(of), _) => self.totals.add(at, &frame.key(of)?, &ids)?,
-                (Measure::Sum(_), None) => unreachable!("every sum has a place"),
-            }
-        }
+        self.sums.resize(2 * self.slots.len());
+        self.sums.add(&values.sums, &slices)?;
+        self.totals.measures.add_extremes(&values.extremes, &ids)?;
         for (of, histograms) in self.recipe.distributions.iter().zip(&mut self.totals.distributions) {
             let (values, rows) = (frame.evaluate(&of.value)?, frame.numbers(&of.rows)?);
             let (values, rows) = (values.as_primitive::<Float64Type>(), rows.floats());
@@ -119,31 +102,21 @@ impl<'a> Tally<'a> {
     /// Ends the pairs that have been added. A slice that did not touch a group counts as a zero for it.
     pub fn end_batch(&mut self) -> Result<()> {
         let groups: Vec<u32> = self.slots.iter().flat_map(|&(group, _)| [group; 2]).collect();
-        let measures = self.sums.len();
-        let mut slices = vec![0.0; groups.len() * measures];
-        for (at, sums) in self.sums.iter_mut().enumerate() {
-            let Some(numbers) = sums.as_mut().map(Sums::drain) else { continue };
-            slices
-                .chunks_exact_mut(measures)
-                .zip(&*numbers.floats())
-                .for_each(|(slice, &sum)| slice[at] = sum);
-            self.totals.add(at, &numbers.into_array(), &groups)?;
-        }
+        let sums = self.sums.drain();
+        let slices = self.totals.measures.floats(groups.len(), |at| sums[at].clone());
+        self.totals.measures.sums.add(&sums, &groups)?;
         if let Some(replicates) = &mut self.totals.replicates {
             let mark = |draw| Mark::new(0, self.partition, Draw(draw)).0;
             let marks =
                 self.slots.iter().flat_map(|(_, draw)| [0, 1].map(|slice| mark(2 * draw.pair() + slice)));
-            let values = |at| slices.iter().skip(at).step_by(measures).copied().collect();
-            replicates.add(
-                0,
-                &groups,
-                &marks.collect::<Vec<_>>(),
-                &(0..measures).map(values).collect::<Vec<_>>(),
-            );
+            replicates.add(0, &groups, &marks.collect::<Vec<_>>(), &slices);
         }
         let moments = self.totals.moments()?;
-        for ((group, draw), pair) in self.slots.drain(..).zip(slices.chunks_exact(2 * measures)) {
-            moments.add_pair(group as usize, draw, &pair[..measures], &pair[measures..]);
+        let [mut a, mut b] = [(); 2].map(|()| vec![0.0; slices.len()]);
+        for (slot, (group, draw)) in self.slots.drain(..).enumerate() {
+            izip!(&mut a, &mut b, &slices)
+                .for_each(|(a, b, sums)| (*a, *b) = (sums[2 * slot], sums[2 * slot + 1]));
+            moments.add_pair(group as usize, draw, &a, &b);
             (self.latest[group as usize].0, self.has_others[group as usize]) = (NO_PAIR, false);
         }
         self.others.clear();

@@ -9,7 +9,7 @@ use ballpark_finalize::{Answer, Asked, Groups, Stop};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{KeyOfAGroup, OnlinePlan, Recipe, Side};
 
-use super::{Counts, Spread, Total, Totals};
+use super::{Counts, Spread, Totals};
 use crate::lineage::multiplying_sides;
 use crate::numbers::Numbers;
 use crate::sample::{Extent, Focus, MOST_VALUES};
@@ -59,10 +59,6 @@ impl Totals {
         if extent.pairs == sampling.pairs() {
             return Ok((plan.finish.exact(&groups, stop)?, Vec::new()));
         }
-        let floats = |total: &Total| match total {
-            Total::Sum(sums) => sums.numbers().floats().into_owned(),
-            Total::Extreme(_) => vec![0.0; self.groups()],
-        };
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
         // A group within one key is read whole or not at all, unless that key is split.
         let is_whole = |group: usize| match plan.key_of_a_group {
@@ -79,7 +75,7 @@ impl Totals {
         let sample = OneSided {
             moments,
             distributions: &self.distributions,
-            counted: &self.measures.iter().map(floats).collect::<Vec<_>>(),
+            counted: &self.measures.floats(self.groups(), |at| self.measures.sums.numbers(at)),
             fractions: &values.iter().enumerate().map(fraction).collect::<Vec<_>>(),
             limits: &plan.limits,
             unit: UnitShape {

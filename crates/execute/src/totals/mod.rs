@@ -1,31 +1,24 @@
 //! Each group's sums and moments over the slices read so far.
 
 mod answer;
+mod measures;
 
 use std::ops::AddAssign;
-use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Histograms, Margins, Moments};
 use ballpark_finalize::{GROUPS_IN_A_STEP, Groups, Stop};
-use ballpark_plan::{Measure, Recipe};
-use ballpark_sql::Extreme;
+use ballpark_plan::Recipe;
 use bytes::Bytes;
-use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
-use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
-use datafusion::physical_expr::GroupsAccumulatorAdapter;
-use datafusion::physical_expr::aggregate::AggregateExprBuilder;
-use datafusion::physical_expr::expressions::Column;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::answer::{Blame, Contender, Rectangle};
+use self::measures::Measures;
+pub(crate) use self::measures::{Values, sums_of};
 use crate::Basis;
 use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
-use crate::numbers::{Numbers, Sums};
 
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -82,7 +75,7 @@ pub struct Partial {
 
 pub struct Totals {
     keys: Keys,
-    measures: Vec<Total>,
+    pub(crate) measures: Measures,
     spread: Spread,
     /// Beside the moments of one side, if the recipe asks. Two sides have their margins anyway.
     pub(crate) replicates: Option<Box<Margins>>,
@@ -100,17 +93,11 @@ enum Spread {
     Needless,
 }
 
-enum Total {
-    Sum(Sums),
-    /// Behind a lock because DataFusion's accumulators can only be read by emptying them.
-    Extreme(Mutex<Box<dyn GroupsAccumulator>>),
-}
-
 impl Totals {
     pub fn new(recipe: &Recipe) -> Result<Self> {
         Ok(Self {
             keys: Keys::new(recipe.groups.iter().map(|key| key.data_type().clone()).collect()),
-            measures: recipe.measures.iter().map(Total::new).collect::<Result<_>>()?,
+            measures: Measures::new(recipe)?,
             spread: match recipe.shuffled() {
                 None => Spread::OneSide(Moments::new(recipe.measures.len())),
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
@@ -127,7 +114,7 @@ impl Totals {
         self.rest_on(&partial.basis)?;
         let (columns, groups) = unpack(&partial.columns)?;
         let foreign = || Error::bug("a partial is of another query");
-        let count = self.measures.len();
+        let count = self.measures.count();
         let (keys, measures) = columns.split_at(columns.len().checked_sub(count).ok_or_else(foreign)?);
         if matches!(partial.spread, Spread::Needless) {
             self.keep_only_sums();
@@ -144,10 +131,9 @@ impl Totals {
                 self.intern(&keys.iter().map(|key| key.slice(first, rows)).collect::<Vec<_>>(), rows)?,
             );
         }
-        for (at, values) in measures.iter().enumerate() {
-            stop()?;
-            self.add(at, values, &ids)?;
-        }
+        stop()?;
+        self.measures.merge(measures, &ids)?;
+        stop()?;
         match (&mut self.spread, &partial.spread) {
             (Spread::OneSide(ours), Spread::OneSide(theirs)) if ours.fits(theirs, groups) => {
                 ours.merge(theirs, &ids)
@@ -194,9 +180,7 @@ impl Totals {
 
     fn packed(&self) -> Result<Bytes> {
         let mut columns = self.keys.columns()?;
-        for total in &self.measures {
-            columns.push(total.values(self.groups())?);
-        }
+        columns.extend(self.measures.columns()?);
         pack(&columns, self.groups())
     }
 
@@ -217,7 +201,7 @@ impl Totals {
             Spread::Needless => 0,
         };
         let replicates = self.replicates.as_deref().map_or(0, Margins::bytes_of_a_group);
-        spread + replicates + size_of::<i128>() * self.measures.len()
+        spread + replicates + size_of::<i128>() * self.measures.count()
     }
 
     /// For each input.
@@ -232,7 +216,7 @@ impl Totals {
     /// Adds joined rows with no regard for their slices.
     pub(crate) fn add_rows(&mut self, recipe: &Recipe, frame: &Frame) -> Result<()> {
         let (ids, values) = self.measure(recipe, frame)?;
-        values.iter().enumerate().try_for_each(|(at, values)| self.add(at, values, &ids))
+        self.measures.add(&values, &ids)
     }
 
     /// Adds the matches of a shuffled join to the margins of some sides. They are summed with the left's.
@@ -241,37 +225,24 @@ impl Totals {
         let Spread::TwoSides(margins) = &mut self.spread else {
             return Err(Error::bug("one side is sampled"));
         };
-        let floats = |(values, measure): (&ArrayRef, &Measure)| match measure {
-            Measure::Sum(_) => Ok(Numbers::of(values)?.floats().into_owned()),
-            Measure::Min(_) | Measure::Max(_) => Ok(vec![0.0; ids.len()]),
-        };
-        let floats = values.iter().zip(&recipe.measures).map(floats).collect::<Result<Vec<_>>>()?;
+        let floats = self.measures.floats(ids.len(), |at| values.sums[at].clone());
         (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, &ids, &frame.draws, &floats));
-        values.iter().enumerate().filter(|_| sides[0]).try_for_each(|(at, values)| self.add(at, values, &ids))
+        if sides[0] { self.measures.add(&values, &ids) } else { Ok(()) }
     }
 
-    /// Each row's group, and for each measure its value.
-    fn measure(&mut self, recipe: &Recipe, frame: &Frame) -> Result<(Vec<u32>, Vec<ArrayRef>)> {
-        let ids = self.intern(&frame.keys(&recipe.groups)?, frame.rows())?;
-        let values = recipe.measures.iter().map(|measure| match measure {
-            Measure::Sum(polynomial) => frame.numbers(polynomial).map(Numbers::into_array),
-            Measure::Min(of) | Measure::Max(of) => frame.key(of),
-        });
-        Ok((ids, values.collect::<Result<_>>()?))
+    /// Each row's group, and what it adds to each measure.
+    pub(crate) fn measure(&mut self, recipe: &Recipe, frame: &Frame) -> Result<(Vec<u32>, Values)> {
+        let keys = frame.keys(&recipe.groups)?;
+        Ok((self.intern(&keys, frame.rows())?, Values::of(recipe, frame)?))
     }
 
     /// The groups so far, with their measures in their declared types.
     pub(crate) fn read(&self, recipe: &Recipe) -> Result<Groups> {
-        let values = |(total, measure): (&Total, &Measure)| match total {
-            Total::Sum(sums) => Ok(sums.declared()),
-            Total::Extreme(_) => ballpark_sql::widen(&total.values(self.groups())?, &measure.data_type()),
-        };
-        let measures = self.measures.iter().zip(&recipe.measures).map(values).collect::<Result<_>>()?;
-        Ok(Groups { keys: self.keys.columns()?, measures })
+        Ok(Groups { keys: self.keys.columns()?, measures: self.measures.declared(recipe)? })
     }
 
     /// Each row's group, which is made if it is new.
-    pub(crate) fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+    fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let before = self.groups();
         let (ids, _) = self.keys.intern(keys, rows)?;
         ballpark_memory::afford((self.groups() - before) * self.bytes_of_a_group())?;
@@ -282,28 +253,8 @@ impl Totals {
         }
         self.replicates.iter_mut().for_each(|replicates| replicates.grow(self.keys.len()));
         self.distributions.iter_mut().for_each(|histograms| histograms.grow(self.keys.len()));
-        for total in &mut self.measures {
-            if let Total::Sum(sums) = total {
-                sums.grow(self.keys.len());
-            }
-        }
+        self.measures.grow(self.keys.len());
         Ok(ids)
-    }
-
-    /// Adds row `i` of `values` to one measure of the group `groups[i]`.
-    pub(crate) fn add(&mut self, measure: usize, values: &ArrayRef, groups: &[u32]) -> Result<()> {
-        match &mut self.measures[measure] {
-            Total::Sum(sums) => sums.add(&Numbers::of(values)?, groups),
-            Total::Extreme(extreme) => {
-                let groups: Vec<usize> = groups.iter().map(|&group| group as usize).collect();
-                Ok(extreme.get_mut().update_batch(
-                    std::slice::from_ref(values),
-                    &groups,
-                    None,
-                    self.keys.len(),
-                )?)
-            }
-        }
     }
 
     pub fn basis(&self) -> &Basis {
@@ -323,44 +274,6 @@ impl Totals {
         match &mut self.spread {
             Spread::OneSide(moments) => Ok(moments),
             _ => Err(Error::bug("these totals keep no moments")),
-        }
-    }
-}
-
-impl Total {
-    fn new(measure: &Measure) -> Result<Self> {
-        let extreme = |function: Arc<AggregateUDF>| {
-            let schema = Arc::new(Schema::new(vec![Field::new("value", measure.data_type(), true)]));
-            let argument = Arc::new(Column::new("value", 0));
-            let aggregate = AggregateExprBuilder::new(function, vec![argument])
-                .schema(schema)
-                .alias("extreme")
-                .build()?;
-            let accumulator: Box<dyn GroupsAccumulator> = match aggregate.groups_accumulator_supported() {
-                true => aggregate.create_groups_accumulator()?,
-                false => Box::new(GroupsAccumulatorAdapter::new(move || aggregate.create_accumulator())),
-            };
-            Ok(Self::Extreme(accumulator.into()))
-        };
-        match measure {
-            Measure::Sum(polynomial) => Ok(Self::Sum(Sums::new(polynomial))),
-            Measure::Min(of) if of.data_type().is_floating() => extreme(Arc::new(Extreme::Min.into())),
-            Measure::Max(of) if of.data_type().is_floating() => extreme(Arc::new(Extreme::Max.into())),
-            Measure::Min(_) => extreme(min_udaf()),
-            Measure::Max(_) => extreme(max_udaf()),
-        }
-    }
-
-    fn values(&self, groups: usize) -> Result<ArrayRef> {
-        match self {
-            Self::Sum(sums) => Ok(sums.numbers().into_array()),
-            Self::Extreme(extreme) => {
-                let mut extreme = extreme.lock();
-                let values = extreme.evaluate(EmitTo::All)?;
-                let all: Vec<usize> = (0..groups).collect();
-                extreme.update_batch(std::slice::from_ref(&values), &all, None, groups)?;
-                Ok(values)
-            }
         }
     }
 }
