@@ -6,13 +6,11 @@
 mod table;
 mod words;
 
-use std::ops::Range;
-
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use hashbrown::HashMap;
+use ballpark_storage::vectorized;
 
 use self::table::{BLOCK_ROWS, Table};
 use self::words::{Spellings, words};
@@ -24,14 +22,17 @@ pub const ABSENT: u32 = u32::MAX;
 /// Lone words below this always index the array. Larger ones do if the keys are expected to be as many.
 const DIRECT_WORDS: usize = 128 << 10;
 
+/// The array is given up once more than one key in so many lies beyond it.
+const MOSTLY_DIRECT: usize = 8;
+
 #[derive(Debug)]
 pub struct Dictionary {
     spellings: Vec<Spellings>,
     direct: Vec<u32>,
     direct_limit: u64,
     table: Table,
-    /// Keys with a NULL in them, which no word can stand for.
-    with_nulls: HashMap<Vec<Option<u64>>, u32>,
+    /// Keys with a NULL in them, which no word can stand for. Each column has two words: whether it is valid, and its own.
+    with_nulls: Table,
     len: u32,
 }
 
@@ -42,7 +43,7 @@ impl Dictionary {
             direct: Vec::new(),
             direct_limit: DIRECT_WORDS.max(4 * expected) as u64,
             table: Table::expecting(expected),
-            with_nulls: HashMap::new(),
+            with_nulls: Table::default(),
             len: 0,
         }
     }
@@ -53,93 +54,108 @@ impl Dictionary {
 
     pub fn bytes(&self) -> usize {
         let spelled: usize = self.spellings.iter().map(Spellings::bytes).sum();
-        size_of_val(&*self.direct) + self.table.bytes() + 96 * self.with_nulls.len() + spelled
+        size_of_val(&*self.direct) + self.table.bytes() + self.with_nulls.bytes() + spelled
     }
 
     /// Each row's id. New keys get the next ids, in the order they appear. NULL is a value like any other.
     pub fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        self.intern_noting(keys, rows, |_| ())
+    }
+
+    /// The same, telling `on_new` the row at which each new key first appears.
+    fn intern_noting(
+        &mut self,
+        keys: &[ArrayRef],
+        rows: usize,
+        mut on_new: impl FnMut(u32),
+    ) -> Result<Vec<u32>> {
         let words = keys.iter().zip(&mut self.spellings).map(|(key, known)| words(key, |v| known.intern(v)));
         let words = words.collect::<Result<Vec<_>>>()?;
-        let nulls = nulls_of(keys);
-        let packed = packed(keys, &words);
-        Ok(match (&packed[..], nulls) {
-            ([], _) => {
-                self.len = self.len.max(u32::from(rows > 0));
-                vec![0; rows]
+        let (packed, nulls) = (packed(keys, &words), nulls_of(keys));
+        let nulls_of_each: Vec<_> = keys.iter().map(|key| key.logical_nulls()).collect();
+        let (mut ids, mut key, mut unknown) = (vec![0; rows], Vec::new(), [0; BLOCK_ROWS]);
+        for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
+            self.probe(&packed, first, ids);
+            if let Some(nulls) = &nulls {
+                (first..).zip(&mut *ids).for_each(|(row, id)| *id |= ABSENT * u32::from(nulls.is_null(row)));
             }
-            ([words], None) => in_blocks(rows, |block, ids| {
-                let (words, first) = (&words[block], ids.len());
-                // Most keys are known. Looking all up before any is added lets their cache misses overlap.
-                ids.extend(
-                    words.iter().map(|&word| self.direct.get(word as usize).copied().unwrap_or(ABSENT)),
-                );
-                if ids[first..].iter().fold(false, |any, &id| any | (id == ABSENT)) {
-                    self.table.warm([words]);
-                    let unknown = ids[first..].iter_mut().zip(words).filter(|(id, _)| **id == ABSENT);
-                    unknown.for_each(|(id, &word)| *id = self.intern_one(word));
-                }
-            }),
-            ([a, b], None) => in_blocks(rows, |block, ids| {
-                let (a, b) = (&a[block.clone()], &b[block]);
-                self.table.warm([a, b]);
-                ids.extend(a.iter().zip(b).map(|(&a, &b)| self.table.intern(&[a, b], &mut self.len)));
-            }),
-            (_, nulls) => {
-                let mut key = Vec::new();
-                let mut intern = |row: usize| {
-                    key.clear();
-                    key.extend(packed.iter().map(|words| words[row]));
-                    if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                        let valid =
-                            keys.iter().map(|key| key.logical_nulls().is_none_or(|n| n.is_valid(row)));
-                        let key =
-                            valid.zip(&words).map(|(valid, words)| valid.then_some(words[row])).collect();
-                        *self.with_nulls.entry(key).or_insert_with(|| next(&mut self.len))
-                    } else if let [word] = key[..] {
-                        self.intern_one(word)
-                    } else {
+            for &at in absent(ids, &mut unknown) {
+                let (row, known) = (first + usize::from(at), self.len);
+                key.clear();
+                ids[usize::from(at)] = match &packed[..] {
+                    _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => {
+                        for (nulls, words) in nulls_of_each.iter().zip(&words) {
+                            let is_valid = u64::from(nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)));
+                            key.extend([is_valid, is_valid * words[row]]);
+                        }
+                        self.with_nulls.intern(&key, &mut self.len)
+                    }
+                    [] => self.intern_one(0),
+                    [words] => self.intern_one(words[row]),
+                    [a, b] => self.table.intern(&[a[row], b[row]], &mut self.len),
+                    _ => {
+                        key.extend(packed.iter().map(|words| words[row]));
                         self.table.intern(&key, &mut self.len)
                     }
                 };
-                (0..rows).map(&mut intern).collect()
+                if self.len > known {
+                    on_new(row as u32);
+                }
             }
-        })
+        }
+        Ok(ids)
     }
 
     /// Each row's id, or [`ABSENT`]. As in a join, a key with a NULL in it equals nothing.
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let words =
             keys.iter().zip(&self.spellings).map(|(key, known)| words(key, |value| known.find(value)));
-        let words = packed(keys, &words.collect::<Result<Vec<_>>>()?);
-        let mut ids: Vec<u32> = match &words[..] {
-            [] => vec![if self.len > 0 { 0 } else { ABSENT }; rows],
-            [words] => in_blocks(rows, |block, ids| {
-                self.table.warm([&words[block.clone()]]);
-                ids.extend(words[block].iter().map(|&word| self.find_one(word)));
-            }),
-            [a, b] => in_blocks(rows, |block, ids| {
-                let (a, b) = (&a[block.clone()], &b[block]);
-                self.table.warm([a, b]);
-                ids.extend(a.iter().zip(b).map(|(&a, &b)| self.table.find(&[a, b])));
-            }),
-            _ => {
-                let mut key = vec![0; words.len()];
-                let mut find = |row: usize| {
-                    key.iter_mut().zip(&words).for_each(|(word, words)| *word = words[row]);
-                    self.table.find(&key)
+        let packed = packed(keys, &words.collect::<Result<Vec<_>>>()?);
+        let (mut ids, mut key, mut unknown) = (vec![0; rows], vec![0; packed.len()], [0; BLOCK_ROWS]);
+        for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
+            self.probe(&packed, first, ids);
+            // What the array lacks can only be in the table.
+            for &at in if self.table.len() == 0 { &[] } else { absent(ids, &mut unknown) } {
+                let row = first + usize::from(at);
+                ids[usize::from(at)] = match &packed[..] {
+                    [words] => self.find_one(words[row]),
+                    [a, b] => self.table.find(&[a[row], b[row]]),
+                    _ => {
+                        key.iter_mut().zip(&packed).for_each(|(word, words)| *word = words[row]);
+                        self.table.find(&key)
+                    }
                 };
-                (0..rows).map(&mut find).collect()
             }
-        };
+        }
         if let Some(nulls) = nulls_of(keys) {
             (!nulls.inner()).set_indices().for_each(|row| ids[row] = ABSENT);
         }
         Ok(ids)
     }
 
+    /// The ids that can be found at a first look, for a block of rows from `first` on. The rest are [`ABSENT`].
+    fn probe(&self, words: &[ScalarBuffer<u64>], first: usize, ids: &mut [u32]) {
+        match words {
+            [] => ids.fill(self.find_one(0)),
+            [words] if let Some(last) = self.direct.len().checked_sub(1) => {
+                // A word beyond the array takes its last entry and is then refused, so that nothing branches.
+                for (id, &word) in ids.iter_mut().zip(&words[first..]) {
+                    *id = self.direct[last.min(word as usize)] | (ABSENT * u32::from(word > last as u64));
+                }
+            }
+            [a] => self.table.probe([&a[first..]], ids),
+            [a, b] => self.table.probe([&a[first..], &b[first..]], ids),
+            [a, b, c] => self.table.probe([&a[first..], &b[first..], &c[first..]], ids),
+            _ => ids.fill(ABSENT),
+        }
+    }
+
     #[inline(always)]
     fn intern_one(&mut self, word: u64) -> u32 {
         if word >= self.direct_limit {
+            if !self.direct.is_empty() && self.table.len() * MOSTLY_DIRECT > self.len() {
+                self.hash_all();
+            }
             return self.table.intern(&[word], &mut self.len);
         }
         if word as usize >= self.direct.len() {
@@ -152,18 +168,32 @@ impl Dictionary {
         *id
     }
 
+    /// Moves the array's keys to the table, since only one of the two is probed.
+    #[cold]
+    fn hash_all(&mut self) {
+        for (word, mut id) in (0..).zip(std::mem::take(&mut self.direct)).filter(|&(_, id)| id != ABSENT) {
+            self.table.intern(&[word], &mut id);
+        }
+        self.direct_limit = 0;
+    }
+
     #[inline(always)]
     fn find_one(&self, word: u64) -> u32 {
         self.direct.get(word as usize).copied().unwrap_or_else(|| self.table.find(&[word]))
     }
 }
 
-/// The ids that `block` appends for each [`BLOCK_ROWS`] rows.
+/// The places of the absent ones among a block's ids.
 #[inline(always)]
-fn in_blocks(rows: usize, mut block: impl FnMut(Range<usize>, &mut Vec<u32>)) -> Vec<u32> {
-    let mut ids = Vec::with_capacity(rows);
-    (0..rows).step_by(BLOCK_ROWS).for_each(|first| block(first..rows.min(first + BLOCK_ROWS), &mut ids));
-    ids
+fn absent<'a>(ids: &[u32], places: &'a mut [u8; BLOCK_ROWS]) -> &'a [u8] {
+    let mut count = 0;
+    if ids.iter().fold(false, |any, &id| any | (id == ABSENT)) {
+        for (place, &id) in ids.iter().enumerate() {
+            places[count % BLOCK_ROWS] = place as u8;
+            count += usize::from(id == ABSENT);
+        }
+    }
+    &places[..count]
 }
 
 /// The same keys in fewer words.
@@ -175,7 +205,18 @@ fn packed(keys: &[ArrayRef], words: &[ScalarBuffer<u64>]) -> Vec<ScalarBuffer<u6
     let (narrow, wide): (Vec<_>, Vec<_>) =
         keys.iter().zip(words).partition(|(key, _)| is_narrow(key.data_type()));
     let shared = narrow.chunks(2).map(|columns| match columns {
-        [(_, a), (_, b)] => a.iter().zip(*b).map(|(&a, &b)| interleaved(a, b)).collect(),
+        [(_, a), (_, b)] => {
+            let mut both = a.to_vec();
+            vectorized(
+                #[inline(always)]
+                || {
+                    for (a, &b) in both.iter_mut().zip(&b[..]) {
+                        *a = interleaved(*a, b);
+                    }
+                },
+            );
+            both.into()
+        }
         _ => columns[0].1.clone(),
     });
     shared.chain(wide.into_iter().map(|(_, words)| words.clone())).collect()
@@ -224,16 +265,8 @@ impl Keys {
 
     /// Each row's id, and the row at which each new key first appeared.
     pub fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<(Vec<u32>, UInt32Array)> {
-        let known = self.len();
-        let ids = self.dictionary.intern(keys, rows)?;
-        let mut firsts = Vec::with_capacity(self.len() - known);
-        for (row, &id) in ids.iter().enumerate() {
-            if known + firsts.len() == self.len() {
-                break;
-            } else if id as usize == known + firsts.len() {
-                firsts.push(row as u32);
-            }
-        }
+        let mut firsts = Vec::new();
+        let ids = self.dictionary.intern_noting(keys, rows, |row| firsts.push(row))?;
         let firsts = UInt32Array::from(firsts);
         if !firsts.is_empty() {
             self.firsts.push(take_all(keys, &firsts)?.iter().map(ballpark_memory::compact).collect());

@@ -1,13 +1,12 @@
 //! A hash table from keys of a few words to ids.
 
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 
 use super::{ABSENT, next};
 
 /// A small table is mostly asked for keys that it lacks, and the emptier it is the sooner it says so.
 const LEAST_SLOTS: usize = 8 << 10;
-/// A table with more keys than this has outgrown the cache, and is warmed for so many rows at a time.
-const CACHED_KEYS: usize = 8 << 10;
+/// So many keys are probed before any of them is searched for, which leaves their entries in the nearest cache.
 pub const BLOCK_ROWS: usize = 256;
 
 /// Open addressing. Slots are small and at most a quarter full, so that they stay in cache and the first one
@@ -26,6 +25,10 @@ pub struct Table {
 impl Table {
     pub fn expecting(keys: usize) -> Self {
         Self { expected: keys, ..Self::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn bytes(&self) -> usize {
@@ -47,17 +50,21 @@ impl Table {
         }
     }
 
-    /// Touches the slots and entries that these keys lead to. With no branch that waits on them, the misses
-    /// overlap, where a search would take one after another.
+    /// The id of each of at most [`BLOCK_ROWS`] keys that lies in the first slot it hashes to, as most do, and [`ABSENT`]
+    /// for the rest. With no branch that waits on memory, the cache misses overlap, where a search would take one after another.
     #[inline(always)]
-    pub fn warm<const N: usize>(&self, words: [&[u64]; N]) {
-        if self.len > CACHED_KEYS {
-            let (mut held, mask) = ([0; BLOCK_ROWS], self.slots.len() - 1);
-            let held = &mut held[..words[0].len()];
-            for (row, held) in held.iter_mut().enumerate() {
-                *held = self.slots[hash(&words.map(|words| words[row])) as usize & mask];
-            }
-            black_box(held.iter().fold(0, |all, &held| all ^ self.entries[held as usize * (N + 1) + N]));
+    pub fn probe<const N: usize>(&self, words: [&[u64]; N], ids: &mut [u32]) {
+        if self.len == 0 {
+            return ids.fill(ABSENT);
+        }
+        let (words, mask) = (words.map(|words| &words[..ids.len()]), self.slots.len() - 1);
+        for (row, held) in ids.iter_mut().enumerate() {
+            *held = self.slots[hash(&words.map(|words| words[row])) as usize & mask];
+        }
+        for (row, id) in ids.iter_mut().enumerate() {
+            let entry = &self.entries[*id as usize * (N + 1)..][..N + 1];
+            let is_same = (0..N).fold(true, |is_same, at| is_same & (entry[at + 1] == words[at][row]));
+            *id = select_unpredictable(is_same, entry[0] as u32, ABSENT);
         }
     }
 

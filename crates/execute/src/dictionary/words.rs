@@ -9,6 +9,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use arrow::row::{RowConverter, SortField};
 use ballpark_error::Result;
+use ballpark_storage::mapped;
 use hashbrown::{HashMap, HashTable};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -129,9 +130,9 @@ pub fn words(key: &ArrayRef, mut spell: impl FnMut(Wide) -> u64) -> Result<Scala
         }
         of => match of.primitive_width() {
             Some(8) => ScalarBuffer::new(raw().buffers()[0].clone(), key.offset(), key.len()),
-            Some(4) => raw().buffer::<u32>(0)[..key.len()].iter().map(|&value| value.into()).collect(),
-            Some(2) => raw().buffer::<u16>(0)[..key.len()].iter().map(|&value| value.into()).collect(),
-            Some(1) => raw().buffer::<u8>(0)[..key.len()].iter().map(|&value| value.into()).collect(),
+            Some(4) => mapped(&raw().buffer::<u32>(0)[..key.len()], u64::from).into(),
+            Some(2) => mapped(&raw().buffer::<u16>(0)[..key.len()], u64::from).into(),
+            Some(1) => mapped(&raw().buffer::<u8>(0)[..key.len()], u64::from).into(),
             _ => {
                 let converter = RowConverter::new(vec![SortField::new(of.clone())])?;
                 let rows = converter.convert_columns(std::slice::from_ref(key))?;
