@@ -25,7 +25,7 @@ pub const FRAME_ROWS: usize = 64 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Frame {
-    /// Decimals and exact sums may be narrower than their declared type: see [`widen`].
+    /// Decimals, exact sums and [coded texts](crate::texts) may be narrower than their declared type: see [`widen`].
     pub columns: Vec<ArrayRef>,
     /// For each row, how its row of the driver was [drawn](ballpark_estimate::Draw). In a shuffled join, its
     /// [mark](ballpark_estimate::Mark).

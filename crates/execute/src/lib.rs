@@ -24,6 +24,7 @@ mod sieve;
 mod steps;
 mod sums;
 mod tally;
+mod texts;
 mod totals;
 
 pub use ballpark_estimate::Sampling;

@@ -17,6 +17,7 @@ use crate::prefetch::each_fetched_batch;
 use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata, digest};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
+use crate::texts::Texts;
 use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
@@ -72,8 +73,11 @@ impl Program {
         let samples = partitions.iter().map(sample).collect::<Result<Vec<_>>>()?;
         let mut basis = self.basis();
         samples.iter().zip(partitions).for_each(|(sample, &partition)| sample.note_in(&mut basis, partition));
+        let share = first.span(last).len() as f64 / f64::from(sampling.pairs());
+        let texts = Texts::new(self, segments, share, stop)?;
         let round = |ends: &[Extent]| {
-            let (runner, mut totals) = (self.runner(segments, stop), Totals::new(&self.recipe)?);
+            let (runner, mut totals) =
+                (self.runner(segments, stop).with_texts(&texts), Totals::new(&self.recipe)?);
             let needs_only_sums = sampling.is_census || ends[1].pairs == sampling.pairs();
             let itinerary = self.itinerary((&ends[0], &ends[1]), !needs_only_sums)?;
             // The partition of each batch that has been read, and has not yet come out of the last step.

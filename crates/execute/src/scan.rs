@@ -17,6 +17,7 @@ use crate::numbers::Numbers;
 use crate::sample::Batch;
 use crate::sieve::{KeyTest, Sieve};
 use crate::steps::Sink;
+use crate::texts::{self, Texts};
 
 /// Rows are read about this many at a time, so that a few columns of them fit in a core's own cache.
 const SCANNED_ROWS: usize = 8 << 10;
@@ -30,48 +31,35 @@ pub struct Scan<'a> {
     pub positions: bool,
     /// Rows that fail one may be left out.
     pub tests: &'a [KeyTest<'a>],
+    pub texts: Option<&'a Texts>,
 }
 
 impl Scan<'_> {
     pub fn run(&self, batch: &Batch, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
-        let chosen = batch.chosen.as_ref();
-        let sparing = chosen.filter(|chosen| chosen.is_last());
         let mut flush = |mut rows: Rows| {
             if let Some(sieve) = at {
                 rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
-            let mut read = rows.len() as u64;
-            if let Some(chosen) = chosen {
-                (rows, read) = chosen.narrow(rows)?;
-                counts.covered += read;
+            if let Some(chosen) = &batch.chosen {
+                rows = chosen.narrow(&rows, self.texts)?;
+                counts.covered += rows.len() as u64;
             }
-            let before = rows.len();
-            for filter in self.filters {
+            counts.read += rows.len() as u64;
+            for (at, filter) in self.filters.iter().enumerate() {
                 if !rows.is_empty() {
-                    rows = self.passing(&rows, filter)?;
+                    rows = self.passing(&rows, at, filter)?;
                 }
             }
-            counts.read += read;
-            counts.passed += match sparing {
-                _ if rows.len() == before => read,
-                Some(chosen) => rows.len() as u64 - chosen.count_done(&rows)?,
-                None => rows.len() as u64,
-            };
+            counts.passed += rows.len() as u64;
             for test in self.tests {
                 rows = self.sifted(rows, test)?;
             }
             rows = rows.with_runs()?;
-            let (frame, firsts) = match fold {
-                _ if rows.is_empty() => return sink(Frame::EMPTY),
+            sink(match fold {
+                _ if rows.is_empty() => Frame::EMPTY,
                 Some(shape) => self.fold_runs(&rows, shape)?,
-                None => {
-                    (self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?, rows)
-                }
-            };
-            sink(match sparing {
-                Some(chosen) => frame.filter(&chosen.are_due(&firsts, self.types)?)?,
-                None => frame,
+                None => self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?,
             })
         };
         let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
@@ -95,14 +83,15 @@ impl Scan<'_> {
         Ok(counts)
     }
 
-    fn passing(&self, rows: &Rows, filter: &Filter) -> Result<Rows> {
+    fn passing(&self, rows: &Rows, at: usize, filter: &Filter) -> Result<Rows> {
         match filter {
             Filter::Between { column, low, high } => rows.between(*column, *low, *high),
             Filter::Predicate(predicate) => {
                 if let &[column] = predicate.columns()
                     && self.types[column] == DataType::Utf8View
                 {
-                    return rows.matching(column, |strings| {
+                    let known = self.texts.map(|texts| (texts, &texts.verdicts[at]));
+                    return texts::matching(rows, column, known, |strings| {
                         truths(&predicate.evaluate(vec![strings.clone()], strings.len())?)
                     });
                 }
@@ -128,8 +117,8 @@ impl Scan<'_> {
     }
 
     /// A fold straight off the disk. Its keys are read once for each run of rows that share them, so that
-    /// only the summed columns are decoded row by row. With it comes the first row of each run.
-    fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<(Frame, Rows)> {
+    /// only the summed columns are decoded row by row.
+    fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<Frame> {
         let key_columns: Vec<usize> =
             keys.iter().flat_map(Scalar::columns).map(|&at| self.columns[at]).collect();
         let runs = rows.key_runs(&key_columns)?;
@@ -141,7 +130,7 @@ impl Scan<'_> {
             }
         };
         let columns = keys.iter().map(|key| self.evaluate(&runs.firsts, key)).chain(sums.iter().map(sum));
-        Ok((self.frame(&runs.firsts, columns)?, runs.firsts))
+        self.frame(&runs.firsts, columns)
     }
 
     fn evaluate(&self, rows: &Rows, scalar: &Scalar) -> Result<ArrayRef> {
@@ -150,7 +139,8 @@ impl Scan<'_> {
     }
 
     fn read(&self, rows: &Rows, column: usize) -> Result<ArrayRef> {
-        rows.read(column, &self.types[column])
+        let coded = self.texts.map_or(Ok(None), |texts| texts.read(rows, column))?;
+        coded.map_or_else(|| rows.read(column, &self.types[column]), Ok)
     }
 
     fn frame(&self, rows: &Rows, columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Frame> {

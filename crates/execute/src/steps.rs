@@ -24,6 +24,7 @@ use crate::prefetch::Reading;
 use crate::sample::Batch;
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
+use crate::texts::Texts;
 use crate::{Counts, Prepared, Segments, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
@@ -47,6 +48,7 @@ pub struct Runner<'a> {
     /// At the owner of a key range, what the shuffled join yields.
     joined: RefCell<Option<Feed<'a>>>,
     counts: RefCell<Vec<Counts>>,
+    texts: Option<&'a Texts>,
 }
 
 /// What the steps above ask of a tree's leftmost scan.
@@ -78,7 +80,22 @@ impl<'a> Runner<'a> {
     ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
         let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
-        Self { recipe, lookups, records, owners, segments, stop, joined: RefCell::default(), counts }
+        Self {
+            recipe,
+            lookups,
+            records,
+            owners,
+            segments,
+            stop,
+            joined: RefCell::default(),
+            counts,
+            texts: None,
+        }
+    }
+
+    /// Has the driver's scan yield and test these columns as codes.
+    pub fn with_texts(self, texts: &'a Texts) -> Self {
+        Self { texts: Some(texts), ..self }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -338,6 +355,7 @@ impl<'a> Runner<'a> {
             columns,
             positions: wanted.positions,
             tests: wanted.tests,
+            texts: self.texts.filter(|texts| texts.input == *input),
         };
         let counts = scan.run(wanted.batch, wanted.at, fold, sink)?;
         self.counts.borrow_mut()[*input] += counts;

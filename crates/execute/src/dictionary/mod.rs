@@ -6,10 +6,12 @@
 mod table;
 mod words;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
+use ballpark_memory::compact;
 use ballpark_storage::vectorized;
 
 use self::table::{BLOCK_ROWS, Table};
@@ -63,13 +65,13 @@ impl Dictionary {
     }
 
     /// The same, telling `on_new` the row at which each new key first appears.
-    fn intern_noting(
+    pub fn intern_noting(
         &mut self,
         keys: &[ArrayRef],
         rows: usize,
         mut on_new: impl FnMut(u32),
     ) -> Result<Vec<u32>> {
-        let words = keys.iter().zip(&mut self.spellings).map(|(key, known)| words(key, |v| known.intern(v)));
+        let words = keys.iter().zip(&mut self.spellings).map(|(key, known)| known.intern_all(key));
         let words = words.collect::<Result<Vec<_>>>()?;
         let (packed, nulls) = (packed(keys, &words), nulls_of(keys));
         let nulls_of_each: Vec<_> = keys.iter().map(|key| key.logical_nulls()).collect();
@@ -269,7 +271,11 @@ impl Keys {
         let ids = self.dictionary.intern_noting(keys, rows, |row| firsts.push(row))?;
         let firsts = UInt32Array::from(firsts);
         if !firsts.is_empty() {
-            self.firsts.push(take_all(keys, &firsts)?.iter().map(ballpark_memory::compact).collect());
+            let kept = |key: &ArrayRef| match key.as_any_dictionary_opt() {
+                Some(coded) => Ok(compact(&take(coded.values(), coded.keys(), None)?)),
+                None => Ok(compact(key)),
+            };
+            self.firsts.push(take_all(keys, &firsts)?.iter().map(kept).collect::<Result<_>>()?);
         }
         Ok((ids, firsts))
     }

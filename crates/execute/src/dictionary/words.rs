@@ -2,15 +2,17 @@
 //! gets a number, or between nodes, a hash.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, UInt32Type};
 use arrow::row::{RowConverter, SortField};
 use ballpark_error::Result;
 use ballpark_storage::mapped;
 use hashbrown::{HashMap, HashTable};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::table::hash;
@@ -56,6 +58,8 @@ pub struct Spellings {
     /// Each one's hash, place in `text`, and number. Millions of boxes would take seconds to free or to hash again.
     long: HashTable<(u64, Range<usize>, u32)>,
     text: Vec<u8>,
+    /// The texts of the last Arrow dictionary, and the word of each that has been met.
+    by_code: Option<(ArrayRef, Vec<u32>)>,
 }
 
 impl Spellings {
@@ -63,8 +67,36 @@ impl Spellings {
         32 * (self.short.len() + self.long.len()) + self.text.len()
     }
 
+    /// The [`words`] of a column, of which new values get new ones. In an Arrow dictionary, each text is hashed only once.
+    pub fn intern_all(&mut self, key: &ArrayRef) -> Result<ScalarBuffer<u64>> {
+        let Some(coded) = key.as_dictionary_opt::<UInt32Type>() else {
+            return words(key, |value| self.intern(value));
+        };
+        let (codes, texts) = (coded.keys().values(), coded.values());
+        let known = self.by_code.take().filter(|(known, _)| Arc::ptr_eq(known, texts));
+        let mut by_code = known.map_or_else(|| vec![ABSENT; texts.len()], |(_, words)| words);
+        let mut found = mapped(codes, |code| u64::from(by_code[code as usize]));
+        if found.iter().fold(false, |any, &word| any | (word as u32 == ABSENT)) {
+            // A word of zero marks a code as listed, until it has its own.
+            let is_new = |code: &u32| {
+                by_code[*code as usize] == ABSENT && {
+                    by_code[*code as usize] = 0;
+                    true
+                }
+            };
+            let rows = Vec::from_iter(found.iter().positions(|&word| word as u32 == ABSENT));
+            let new = UInt32Array::from_iter_values(rows.iter().map(|&row| codes[row]).filter(is_new));
+            for (&code, &word) in new.values().iter().zip(&self.intern_all(&take(texts, &new, None)?)?) {
+                by_code[code as usize] = word as u32;
+            }
+            rows.into_iter().for_each(|row| found[row] = by_code[codes[row] as usize].into());
+        }
+        self.by_code = Some((texts.clone(), by_code));
+        Ok(found.into())
+    }
+
     #[inline(always)]
-    pub fn intern(&mut self, value: Wide) -> u64 {
+    fn intern(&mut self, value: Wide) -> u64 {
         let next = (self.short.len() + self.long.len()) as u32;
         u64::from(match value {
             Wide::Short(value) => *self.short.entry(value).or_insert(next),

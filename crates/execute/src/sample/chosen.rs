@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_storage::{Position, Rows};
 
 use super::focus::{Focus, numbers};
+use crate::texts::{self, Texts, Verdicts};
 
 /// A slice with more positions than this tells only groups of neighbours apart.
 const MOST_BITS: u32 = 22;
@@ -26,19 +26,39 @@ pub struct Choice {
     due: Option<Listed>,
     /// By earlier visits.
     done: Option<Listed>,
+    /// For each kind of [`Values`].
+    verdicts: [Verdicts; 3],
 }
 
 impl Choice {
     pub fn new(focus: Focus, due: Option<&[i64]>, done: &[i64]) -> Self {
-        Self { focus, due: due.and_then(Listed::new), done: Listed::new(done) }
+        Self { focus, due: due.and_then(Listed::new), done: Listed::new(done), verdicts: Default::default() }
     }
 
-    fn among(&self, rows: &Rows, listed: &Listed) -> Result<Rows> {
-        match self.focus {
-            Focus { column, is_text: true, .. } => rows.matching(column, |strings| listed.each(&strings)),
-            Focus { column, .. } => rows.passing(column, |value| listed.has(value), false),
+    fn among(&self, rows: &Rows, values: Values, texts: Option<&Texts>) -> Result<Rows> {
+        let (Focus { column, is_text, .. }, is_negated) = (self.focus, values == Values::NotDone);
+        match if values == Values::Due { &self.due } else { &self.done } {
+            None if is_negated => Ok(rows.clone()),
+            None => Ok(Rows::new()),
+            Some(listed) if is_text => {
+                let known = texts.map(|texts| (texts, &self.verdicts[values as usize]));
+                texts::matching(rows, column, known, |strings| {
+                    listed.each(&strings).map(|it| if is_negated { !&it } else { it })
+                })
+            }
+            Some(listed) => {
+                let has = listed.test();
+                rows.passing(column, move |value| has(value) != is_negated, is_negated)
+            }
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Values {
+    Due,
+    Done,
+    NotDone,
 }
 
 /// One visit.
@@ -57,37 +77,17 @@ impl Chosen {
         self.choice.due.is_none()
     }
 
-    /// The rows to decode, and how many of them are due. On the last visit most are, and it is cheaper to decode
-    /// all and drop the others afterwards, by [`Self::are_due`].
-    pub fn narrow(&self, rows: Rows) -> Result<(Rows, u64)> {
-        let Choice { due, done, .. } = &*self.choice;
-        let among = |listed| self.choice.among(&rows, listed);
-        let done = done.as_ref().filter(|_| self.is_last() || self.met.is_some()).map(among).transpose()?;
-        let mut due = due.as_ref().map(among).transpose()?;
-        if let Some(met) = &self.met {
-            due = due.map(Rows::with_runs).transpose()?;
-            for (met, rows) in met.borrow_mut().iter_mut().zip([&due, &done]) {
-                if let Some(rows) = rows {
-                    met.extend(rows.key_runs(&[])?.firsts.positions()?);
-                }
-            }
+    /// Those of these rows that the visit is for.
+    pub fn narrow(&self, rows: &Rows, texts: Option<&Texts>) -> Result<Rows> {
+        let due =
+            self.choice.among(rows, if self.is_last() { Values::NotDone } else { Values::Due }, texts)?;
+        let Some(met) = &self.met else { return Ok(due) };
+        let ([met_due, met_done], due) = (&mut *met.borrow_mut(), due.with_runs()?);
+        if !self.is_last() {
+            met_due.extend(due.key_runs(&[])?.firsts.positions()?);
         }
-        let count = due.as_ref().map_or(rows.len() - done.map_or(0, |done| done.len()), Rows::len);
-        Ok((due.unwrap_or(rows), count as u64))
-    }
-
-    /// How many of these rows earlier visits were for.
-    pub fn count_done(&self, rows: &Rows) -> Result<u64> {
-        let Some(done) = &self.choice.done else { return Ok(0) };
-        Ok(self.choice.among(rows, done)?.len() as u64)
-    }
-
-    /// For each row, whether the last visit is for it.
-    pub fn are_due(&self, rows: &Rows, types: &[DataType]) -> Result<BooleanBuffer> {
-        let Choice { focus, done: Some(done), .. } = &*self.choice else {
-            return Ok(BooleanBuffer::new_set(rows.len()));
-        };
-        Ok(!&done.each(&rows.read(focus.column, &types[focus.column])?)?)
+        met_done.extend(self.choice.among(rows, Values::Done, texts)?.key_runs(&[])?.firsts.positions()?);
+        Ok(due)
     }
 
     /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done. Those
@@ -121,11 +121,11 @@ impl Listed {
     fn new(values: &[i64]) -> Option<Self> {
         let slots = vec![*values.first()?; (values.len() * values.len()).next_power_of_two()];
         let mut listed = Self { slots, multiplier: 0 };
-        while !values.iter().all(|&value| listed.has(value)) {
+        while !values.iter().copied().all(listed.test()) {
             listed.multiplier = rand::random::<u64>() | 1;
             listed.slots.fill(values[0]);
             for &value in values {
-                let slot = listed.slot(value);
+                let slot = slot(value, listed.multiplier, listed.slots.len());
                 listed.slots[slot] = value;
             }
         }
@@ -135,20 +135,22 @@ impl Listed {
     /// For each value, whether it is listed. NULL is not.
     fn each(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
         let numbers = numbers(values)?;
-        let listed = BooleanBuffer::collect_bool(numbers.len(), |row| self.has(numbers[row]));
+        let listed = BooleanBuffer::collect_bool(numbers.len(), |row| self.test()(numbers[row]));
         Ok(values.nulls().map_or_else(|| listed.clone(), |valid| &listed & valid.inner()))
     }
 
+    /// Whether a value is listed. It holds all that it needs by value, so that a loop over it can be vectorised.
     #[inline]
-    fn has(&self, value: i64) -> bool {
-        self.slots[self.slot(value)] == value
+    fn test(&self) -> impl Fn(i64) -> bool + Copy {
+        let (slots, multiplier) = (&self.slots[..], self.multiplier);
+        move |value| slots.get(slot(value, multiplier, slots.len())) == Some(&value)
     }
+}
 
-    #[inline]
-    fn slot(&self, value: i64) -> usize {
-        let bits = self.slots.len().trailing_zeros();
-        ((value as u64).wrapping_mul(self.multiplier) >> 1 >> (63 - bits)) as usize
-    }
+/// Of a power of two of slots.
+#[inline(always)]
+fn slot(value: i64, multiplier: u64, slots: usize) -> usize {
+    ((value as u64).wrapping_mul(multiplier) >> 1 >> (63 - slots.trailing_zeros())) as usize
 }
 
 #[cfg(test)]
@@ -161,7 +163,7 @@ mod tests {
         #[test]
         fn a_list_has_its_values_and_no_others(values in proptest::collection::vec(-99..99_i64, 1..64)) {
             let listed = Listed::new(&values).unwrap();
-            prop_assert!((-100..100).all(|value| listed.has(value) == values.contains(&value)));
+            prop_assert!((-100..100).all(|value| listed.test()(value) == values.contains(&value)));
         }
     }
 }

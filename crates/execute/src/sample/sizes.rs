@@ -56,21 +56,29 @@ impl Remembered {
 
     pub fn tidy(&self) {
         self.0.run_pending_tasks();
+        ballpark_storage::tidy_dictionaries();
     }
 
     /// `make` returns its bytes too. No task waits for another, whose thread may be one that gets little time.
-    pub(super) fn get_or<T: Send + Sync + 'static>(
+    pub(crate) fn get_or<T: Send + Sync + 'static>(
         &self,
         subject: impl Hash,
         make: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        let key = digest(subject);
-        if let Some(known) = self.0.get(&key).and_then(|(_, known)| known.downcast().ok()) {
+        if let Some(known) = self.get(&subject) {
             return Ok(known);
         }
         let (made, bytes) = make().map(|(made, bytes)| (Arc::new(made), bytes))?;
-        self.0.insert(key, (bytes, made.clone()));
+        self.put(subject, made.clone(), bytes);
         Ok(made)
+    }
+
+    pub(crate) fn get<T: Send + Sync + 'static>(&self, subject: impl Hash) -> Option<Arc<T>> {
+        self.0.get(&digest(subject)).and_then(|(_, known)| known.downcast().ok())
+    }
+
+    pub(crate) fn put<T: Send + Sync + 'static>(&self, subject: impl Hash, value: Arc<T>, bytes: usize) {
+        self.0.insert(digest(subject), (bytes, value));
     }
 }
 

@@ -5,7 +5,7 @@ mod measures;
 
 use std::ops::AddAssign;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Histograms, Margins, Moments};
 use ballpark_finalize::{GROUPS_IN_A_STEP, Groups, Stop};
@@ -19,6 +19,7 @@ pub(crate) use self::measures::{Values, sums_of};
 use crate::Basis;
 use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
+use crate::texts::ComputedText;
 
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub struct Partial {
 
 pub struct Totals {
     keys: Keys,
+    /// For each key.
+    computed: Vec<Option<ComputedText>>,
     pub(crate) measures: Measures,
     spread: Spread,
     /// Beside the moments of one side, if the recipe asks. Two sides have their margins anyway.
@@ -97,6 +100,7 @@ impl Totals {
     pub fn new(recipe: &Recipe) -> Result<Self> {
         Ok(Self {
             keys: Keys::new(recipe.groups.iter().map(|key| key.data_type().clone()).collect()),
+            computed: recipe.groups.iter().map(ComputedText::new).collect(),
             measures: Measures::new(recipe)?,
             spread: match recipe.shuffled() {
                 None => Spread::OneSide(Moments::new(recipe.measures.len())),
@@ -232,7 +236,17 @@ impl Totals {
 
     /// Each row's group, and what it adds to each measure.
     pub(crate) fn measure(&mut self, recipe: &Recipe, frame: &Frame) -> Result<(Vec<u32>, Values)> {
-        let keys = frame.keys(&recipe.groups)?;
+        let mut keys = Vec::new();
+        for (key, computed) in recipe.groups.iter().zip(&mut self.computed) {
+            let coded = match computed {
+                Some(computed) => computed.evaluate(key, frame)?,
+                None => key
+                    .as_column()
+                    .map(|at| frame.columns[at].clone())
+                    .filter(|it| it.as_any_dictionary_opt().is_some()),
+            };
+            keys.push(coded.map_or_else(|| frame.key(key), Ok)?);
+        }
         Ok((self.intern(&keys, frame.rows())?, Values::of(recipe, frame)?))
     }
 
