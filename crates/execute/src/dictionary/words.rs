@@ -75,8 +75,9 @@ impl Spellings {
         let (codes, texts) = (coded.keys().values(), coded.values());
         let known = self.by_code.take().filter(|(known, _)| Arc::ptr_eq(known, texts));
         let mut by_code = known.map_or_else(|| vec![ABSENT; texts.len()], |(_, words)| words);
-        let mut found = mapped(codes, |code| u64::from(by_code[code as usize]));
-        if found.iter().fold(false, |any, &word| any | (word as u32 == ABSENT)) {
+        let known = &by_code[..];
+        let mut found = mapped(codes, move |code| u64::from(known[code as usize]));
+        if found.iter().fold(0, |all, word| all | word) == u64::from(ABSENT) {
             // A word of zero marks a code as listed, until it has its own.
             let is_new = |code: &u32| {
                 by_code[*code as usize] == ABSENT && {

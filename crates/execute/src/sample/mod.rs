@@ -153,14 +153,18 @@ impl Sample {
         let places = [2 * pair, 2 * pair + 1];
         let home = places.map(|place| self.positions_at(place));
         let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
-        for (at, share) in shares.iter().enumerate() {
-            let mut pieces = self.pieces_of(at, &(pair..pair + 1));
+        for share in shares {
+            let mut pieces = Vec::new();
             for (place, positions) in places.into_iter().zip(&home) {
                 let piece =
                     (share.segment.rows_of_slice(positions)?, Draw::new(Class::ORDINARY, 0, place, false));
                 without([piece], &share.away, &mut pieces);
             }
             batch.cover(self.strata.input, &share.segment, pieces);
+        }
+        // Outliers and hot keys come after the long runs, so that they are read from their pinned copies.
+        for (at, share) in shares.iter().enumerate() {
+            batch.cover(self.strata.input, &share.segment, self.pieces_of(at, &(pair..pair + 1)));
         }
         batch.cover_partners_at_home()?;
         Ok(batch)

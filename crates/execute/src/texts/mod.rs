@@ -101,7 +101,8 @@ impl Verdicts {
             Some(_) => codes.iter().map(|code| code.unwrap_or(null)).collect(),
             None => codes.values().clone(),
         };
-        let mut passes = mapped(&codes, |code| known[code as usize]);
+        let so_far = &known[..];
+        let mut passes = mapped(&codes, move |code| so_far[code as usize]);
         if passes.iter().fold(false, |any, verdict| any | verdict.is_none()) {
             let untested = Vec::from_iter((0..codes.len()).filter(|&row| passes[row].is_none()));
             let theirs: UInt32Array =

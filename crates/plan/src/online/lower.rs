@@ -232,7 +232,7 @@ impl Lowering<'_> {
             Factor::Value(value) => self.scope.bind(value, layout),
             // A zero would not do here: zero times infinity is not zero.
             Factor::Test(test) if is_float => self.scope.bind(&when(test.clone(), lit(1i64)).end()?, layout),
-            Factor::Test(test) => self.scope.bind(&cast(in_turn(test.clone()), DataType::Int64), layout),
+            Factor::Test(test) => self.scope.bind(&in_turn(test.clone()), layout),
         };
         let terms = terms.0.iter().map(|(coefficient, factors)| {
             Ok(Term { coefficient: *coefficient, factors: factors.iter().map(bind).collect::<Planned<_>>()? })

@@ -35,6 +35,8 @@ const BLOCK: usize = 16;
 const FEW_PINNED: usize = 128;
 /// A read is taken to be of outliers if a pinned value is among so many of its first.
 const TRIED_FOR_PINNED: usize = 4;
+/// Pinned values lie at least so far apart, on average.
+const PINNED_SPACING: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
@@ -116,7 +118,7 @@ impl Numbers {
         file: &Contents,
         at: &Selection,
         out: &mut Decoded<T>,
-        convert: impl Fn(i64) -> T,
+        convert: impl Fn(i64) -> T + Copy,
     ) -> Result<()> {
         self.read_ahead(file, at, &Ahead::default(), out, convert)
     }
@@ -132,16 +134,25 @@ impl Numbers {
         let (copies, mut unlisted) = (self.copies(file, at, true)?, 0);
         let mut list = |first: u32, last: u32| {
             let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
-            let is_pinned = || copies.is_some_and(|copies| copies.of_range(&(first..last + 1)).is_some());
-            if !these.is_empty() && !is_pinned() {
+            if !these.is_empty() && copies.is_none_or(|copies| copies.of_range(&(first..last + 1)).is_none())
+            {
                 unlisted = these.end;
-                pages.extend(these.filter_map(|page| stored.unchecked(file, page)));
+                for page in these {
+                    pages.push(stored.unchecked(file, page).unwrap_or_default());
+                }
             }
         };
-        match at {
-            Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
-            Selection::List(all) => by_page(all).for_each(|here| list(here[0], here[here.len() - 1])),
-        }
+        vectorized(
+            #[inline(always)]
+            || match at {
+                Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
+                Selection::List(all) => {
+                    for here in by_page(all) {
+                        list(here[0], here[here.len() - 1]);
+                    }
+                }
+            },
+        );
         Ok(())
     }
 
@@ -152,7 +163,7 @@ impl Numbers {
         at: &Selection,
         ahead: &Ahead,
         out: &mut Decoded<T>,
-        convert: impl Fn(i64) -> T,
+        convert: impl Fn(i64) -> T + Copy,
     ) -> Result<()> {
         let mut cursor = self.cursor(file);
         if let Some(need) = self.cursor_need(file, at).filter(|_| !cursor.is_fetched) {
@@ -165,7 +176,7 @@ impl Numbers {
             || match at {
                 Selection::Ranges(ranges) => {
                     for range in ranges {
-                        cursor.read_range(range.clone(), out, &convert)?;
+                        cursor.read_range(range.clone(), out, convert)?;
                     }
                     Ok(())
                 }
@@ -182,13 +193,17 @@ impl Numbers {
             return pinned.copies(file).map(Some);
         }
         // Where a page has many of the values, unpacking it is quicker than finding each.
-        let Selection::List(list) = at else { return Ok(None) };
-        let spanned = list.last().map_or(0, |last| last - list[0]) as usize;
-        if list.len() > TRIED_FOR_PINNED + spanned / BLOCK {
+        if at.is_denser_than(PINNED_SPACING) {
             return Ok(None);
         }
         let copies = pinned.copies(file)?;
-        Ok(list.iter().take(TRIED_FOR_PINNED).any(|&index| copies.has(index)).then_some(copies))
+        Ok(match at {
+            Selection::Ranges(ranges) => {
+                ranges.iter().take(TRIED_FOR_PINNED).any(|it| copies.of_range(it).is_some())
+            }
+            Selection::List(list) => list.iter().take(TRIED_FOR_PINNED).any(|&index| copies.has(index)),
+        }
+        .then_some(copies))
     }
 }
 
@@ -268,7 +283,7 @@ impl<'a> Cursor<'a> {
         &mut self,
         Range { mut start, end }: Range<u32>,
         out: &mut Decoded<T>,
-        convert: impl Fn(i64) -> T,
+        convert: impl Fn(i64) -> T + Copy,
     ) -> Result<()> {
         if let Some(values) = self.copies_unless_at(start).and_then(|copies| copies.of_range(&(start..end))) {
             out.values.extend(values.map(convert));
@@ -285,10 +300,10 @@ impl<'a> Cursor<'a> {
             match self.short_cut() {
                 Some(value_of) if slots.len() <= BLOCK => {
                     let len = out.values.len() + slots.len();
-                    out.extend(&self.low[first..][..BLOCK], |low| convert(value_of(low)));
+                    out.extend(&self.low[first..][..BLOCK], move |low| convert(value_of(low)));
                     out.values.truncate(len);
                 }
-                Some(value_of) => out.extend(&self.low[slots], |low| convert(value_of(low))),
+                Some(value_of) => out.extend(&self.low[slots], move |low| convert(value_of(low))),
                 None => out.values.extend(slots.map(|slot| convert(self.value(slot)))),
             }
         }
@@ -296,11 +311,16 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn read_list<T>(&mut self, list: &[u32], out: &mut Decoded<T>, convert: impl Fn(i64) -> T) -> Result<()> {
+    fn read_list<T>(
+        &mut self,
+        list: &[u32],
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T + Copy,
+    ) -> Result<()> {
         for here in by_page(list) {
             let last = here[here.len() - 1];
             if let Some(values) = self.copies_unless_at(last).and_then(|copies| copies.of_list(here)) {
-                out.values.extend(values.map(&convert));
+                out.values.extend(values.map(convert));
                 continue;
             }
             self.turn_to(last)?;
@@ -317,7 +337,7 @@ impl<'a> Cursor<'a> {
             }
             if let Some(value_of) = self.short_cut() {
                 let low = &self.low;
-                out.extend(here, |index| convert(value_of(low[index as usize % PAGE_VALUES])));
+                out.extend(here, move |index| convert(value_of(low[index as usize % PAGE_VALUES])));
             } else {
                 out.values.extend(slots.map(|slot| convert(self.value(slot))));
             }
@@ -399,14 +419,27 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// The indexes on each page. Looking ahead by eights keeps it cheap whether they are two or two thousand.
+/// The indexes on each page. They are counted a block at a time, with no branch for each.
+#[inline(always)]
 pub(super) fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
-    std::iter::from_fn(move || {
-        let page = *list.first()? as usize / PAGE_VALUES;
-        let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;
-        let whole = 8 * list.as_chunks::<8>().0.iter().map(|eight| &eight[7]).take_while(on_page).count();
-        list.split_off(..whole + list[whole..].iter().take(8).filter(on_page).count())
-    })
+    const COUNTED: usize = 32;
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let last = *list.first()? | (PAGE_VALUES as u32 - 1);
+            let mut whole = 0;
+            while list.get(whole + COUNTED).is_some_and(|&index| index <= last) {
+                whole += COUNTED;
+            }
+            let more = match list[whole..].first_chunk::<COUNTED>() {
+                Some(block) => {
+                    block.iter().fold(0, |count, &index| count + u32::from(index <= last)) as usize
+                }
+                None => list[whole..].partition_point(|&index| index <= last),
+            };
+            list.split_off(..(whole + more).max(1))
+        },
+    )
 }
 
 fn common_step(mut values: impl Iterator<Item = i64>) -> u64 {

@@ -38,6 +38,15 @@ impl Selection {
         }
     }
 
+    /// Whether it has more than a few indexes, and more than one in so many of those from its first to its last.
+    pub fn is_denser_than(&self, spacing: usize) -> bool {
+        let spanned = match self {
+            Self::Ranges(ranges) => ranges.last().map_or(0, |last| last.end - ranges[0].start),
+            Self::List(list) => list.last().map_or(0, |last| last - list[0]),
+        };
+        self.len() > super::MOST_READ_TOGETHER + spanned as usize / spacing
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u32> {
         match self {
             Self::Ranges(ranges) => Either::Left(ranges.iter().cloned().flatten()),

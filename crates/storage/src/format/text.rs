@@ -125,7 +125,7 @@ impl Dictionary {
     }
 
     /// The view of each code, for an array with these buffers.
-    fn views_for<'a>(&'a self, buffers: &mut Vec<Buffer>) -> impl Fn(i64) -> u128 + use<'a> {
+    fn views_for<'a>(&'a self, buffers: &mut Vec<Buffer>) -> impl Fn(i64) -> u128 + Copy + use<'a> {
         let buffer = self.long_strings.as_ref().map_or(0, |long_strings| {
             buffers.iter().rposition(|buffer| buffer.ptr_eq(long_strings)).unwrap_or_else(|| {
                 buffers.push(long_strings.clone());

@@ -21,6 +21,7 @@ use hashbrown::hash_map::{Entry, HashMap};
 use crate::format::{Ahead, Decoded, Encoding, Numbers, Selection, Strings};
 use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
+use crate::vectorized;
 use crate::{Position, Segment};
 use piece::{Piece, set_bits};
 
@@ -260,7 +261,11 @@ impl Rows {
         for (piece, translation) in self.pieces.iter().zip(translations) {
             let codes = &mut codes[start..][..piece.rows.len()];
             // Only a NULL has a code with no entry.
-            codes.iter_mut().for_each(|code| *code = translation.get(*code as usize).copied().unwrap_or(0));
+            let translation = if translation.is_empty() { &[0] } else { translation };
+            vectorized(
+                #[inline(always)]
+                || translate(codes, translation),
+            );
             start += codes.len();
         }
         Ok(Some(UInt32Array::new(codes.into(), nulls)))
@@ -351,7 +356,8 @@ impl Rows {
         find: impl Fn(&Piece) -> Result<(&Numbers, Cow<Selection>)>,
         convert: impl Fn(i64) -> T + Copy,
     ) -> Result<Decoded<T>> {
-        let (mut reads, mut pages) = (Vec::with_capacity(self.pieces.len()), Vec::new());
+        let (mut reads, mut pages) =
+            (Vec::with_capacity(self.pieces.len()), Vec::with_capacity(self.len.min(256)));
         for piece @ Piece { segment, .. } in &self.pieces {
             let (stream, at) = find(piece).map_err(|error| segment.blame(error))?;
             stream.list_pages(segment.contents(), &at, &mut pages).map_err(|error| segment.blame(error))?;
@@ -375,6 +381,22 @@ impl Rows {
             let column = piece.segment.column(column)?;
             read(&column.encoding, piece.segment.contents(), piece.values_of(column)?.as_ref())
         })
+    }
+}
+
+#[inline(always)]
+fn translate(codes: &mut [u32], translation: &[u32]) {
+    let Some(last) = translation.len().checked_sub(1) else { return };
+    // Up to sixteen small codes fit in a word, and a shift vectorises better than a look into a table.
+    if last < 16 && translation.iter().all(|&code| code < 16) {
+        let packed = translation.iter().rfold(0, |packed, &code| packed << 4 | u64::from(code));
+        for code in codes {
+            *code = (packed >> (4 * (*code & 15))) as u32 & 15;
+        }
+    } else {
+        for code in codes {
+            *code = translation[last.min(*code as usize)];
+        }
     }
 }
 
