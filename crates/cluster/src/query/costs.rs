@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ballpark_estimate::Sampling;
 use ballpark_execute::Extent;
+use ballpark_scheduler::scatter::TASK_COST;
 
 /// The longest that a round should take on an idle cluster, and that one partition of it should.
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
@@ -13,6 +14,12 @@ const LONGEST_TASK: Duration = Duration::from_millis(150);
 pub(super) const GUESSED_COST: f64 = 10e-9;
 /// A plain scan is taken to cost no more than this, whatever a sample did.
 const SCAN_COST: f64 = 30e-9;
+/// Seconds for each byte of a reply: to make its groups, send them and merge them.
+const REPLY_COST: f64 = 10e-9;
+/// A task should be worth so many times its reply, as far as [`LONGEST_TASK`] allows.
+const WORK_FOR_A_REPLY: f64 = 8.0;
+/// What is left of a row's cost in a plain scan, which has no outliers to seek and no moments to keep.
+const CENSUS_SHARE: f64 = 0.3;
 /// What a focus leaves of a row's cost, until a round has shown better.
 const GUESSED_FOCUS: f64 = 0.3;
 
@@ -34,6 +41,7 @@ pub(super) struct Capacity {
 pub(super) struct Spent {
     /// The part of the workers' time that grows with the rows read.
     pub cpu: Duration,
+    pub tasks: u64,
     pub reply_bytes: u64,
     /// How much longer it took than its average task.
     pub waited: Duration,
@@ -45,6 +53,8 @@ pub(super) struct Costs {
     /// In the last round that read for all groups, and in the last that read for only some.
     even: Rate,
     focused: Option<Rate>,
+    /// The most that any stage's replies have had, on average.
+    reply_bytes: u64,
     /// In the last stage.
     pub waited: Duration,
 }
@@ -70,7 +80,7 @@ impl Capacity {
 impl Costs {
     pub fn new(driver_rows: u64, sampled_rows: u64) -> Self {
         let even = Rate { seconds_per_row: GUESSED_COST, reply_bytes_per_pair: 0.0 };
-        Self { driver_rows, sampled_rows, even, focused: None, waited: Duration::ZERO }
+        Self { driver_rows, sampled_rows, even, focused: None, reply_bytes: 0, waited: Duration::ZERO }
     }
 
     /// In seconds, when it is read for all groups.
@@ -83,6 +93,12 @@ impl Costs {
         let [even, focused] = pairs_between(from, to);
         let seconds = even * self.rate(false).seconds_per_row + focused * self.rate(true).seconds_per_row;
         seconds / f64::from(sampling.pairs())
+    }
+
+    /// What a task should take. Each builds and ships a table of its own, so where groups are many, tasks should be few.
+    pub fn of_a_task(&self) -> Duration {
+        Duration::from_secs_f64(WORK_FOR_A_REPLY * REPLY_COST * self.reply_bytes as f64)
+            .clamp(TASK_COST, LONGEST_TASK)
     }
 
     /// Of every row, in large slices.
@@ -108,6 +124,7 @@ impl Costs {
         };
         *if focused > 0.0 { self.focused.insert(rate) } else { &mut self.even } = rate;
         self.waited = spent.waited;
+        self.reply_bytes = self.reply_bytes.max(spent.reply_bytes / spent.tasks.max(1));
     }
 
     /// The larger slices with which it would cost least to get to `wanted`, from the start, unless carrying on from
@@ -132,7 +149,7 @@ impl Costs {
     pub fn regrain(&mut self, from: Sampling, to: Sampling) {
         let cheaper = (self.overhead(to) / self.overhead(from)).max(0.5);
         for rate in self.focused.iter_mut().chain([&mut self.even]) {
-            rate.seconds_per_row *= cheaper;
+            rate.seconds_per_row *= if to.is_census { cheaper * CENSUS_SHARE } else { cheaper };
             rate.reply_bytes_per_pair *= f64::from(from.grain) / f64::from(to.grain);
         }
     }

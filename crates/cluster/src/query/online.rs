@@ -11,6 +11,7 @@ use ballpark_execute::{Contender, Extent, Stop, Totals, disagreement};
 use ballpark_finalize::{Answer, Asked};
 use ballpark_plan::{OnlinePlan, Source};
 use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::scatter::TASK_COST;
 use ballpark_storage::PartitionId;
 use uuid::Uuid;
 
@@ -225,7 +226,12 @@ impl<'a> Online<'a> {
             }
         };
         let waited = began.elapsed().saturating_sub(effort.cpu / effort.tasks.max(1) as u32);
-        self.rounds.read(Spent { cpu, reply_bytes: self.harvest.take_received_bytes(), waited });
+        self.rounds.read(Spent {
+            cpu,
+            tasks: effort.tasks,
+            reply_bytes: self.harvest.take_received_bytes(),
+            waited,
+        });
         self.run.coordinator.queries.metrics.rounds_read_ahead.inc_by(rounds as u64 - 1);
         self.credit =
             self.credit.checked_sub(effort.cpu).filter(|&left| left > effort.cpu).unwrap_or_default();
@@ -293,6 +299,11 @@ impl<'a> Online<'a> {
             priority: self.rank(),
             share: self.run.urgent.share(),
             age: self.run.urgent.age(),
+            task_cost: if matches!(job, Job::Rounds { .. }) {
+                self.rounds.costs.of_a_task()
+            } else {
+                TASK_COST
+            },
             job,
             cost_per_row,
             is_disk_bound: self.run.coordinator.queries.scans.is_disk_bound(),

@@ -307,7 +307,7 @@ mod tests {
                         let pairs = path[0].span(&path[path.len() - 1]).len() as u32;
                         let seconds = share(pairs) * self.rounds.question.sampled_rows as f64 * 10e-9;
                         let cpu = Duration::from_secs_f64(seconds);
-                        self.rounds.read(Spent { cpu, reply_bytes: 1000, waited: self.waits });
+                        self.rounds.read(Spent { cpu, tasks: 1, reply_bytes: 1000, waited: self.waits });
                     }
                     Step::Estimate => {
                         let unread = |share: f64| 1.0 / share - 1.0;

@@ -183,6 +183,10 @@ impl Work for Assignment {
         self.items.iter().map(cost).collect()
     }
 
+    fn task_cost(&self) -> Duration {
+        if self.delegate { TASK_COST } else { self.stage.task_cost }
+    }
+
     fn patience(&self) -> f64 {
         if self.delegate { BRANCH_PATIENCE } else { PATIENCE }
     }

@@ -51,6 +51,8 @@ pub struct Stage {
     pub age: Duration,
     /// The seconds that this stage should take for each row that a partition holds, read or not.
     pub cost_per_row: f64,
+    /// What its tasks are packed up to.
+    pub task_cost: Duration,
     /// Most workers are short of memory for what they read.
     pub is_disk_bound: bool,
 }

@@ -46,6 +46,11 @@ pub trait Work {
     /// How long each item should take on one thread. A rough guess will do.
     fn costs(&self) -> Vec<Duration>;
 
+    /// What a task is packed up to.
+    fn task_cost(&self) -> Duration {
+        TASK_COST
+    }
+
     /// How many times longer than the others a task may take before it is hedged.
     fn patience(&self) -> f64;
 
@@ -158,7 +163,9 @@ impl<W: Work> Scatter<W> {
         Self {
             next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn(work.age()).boxed()),
             turn: None,
-            schedule: Schedule::new(work.costs(), work.patience()).disk_bound(work.is_disk_bound()),
+            schedule: Schedule::new(work.costs(), work.patience())
+                .packed_up_to(work.task_cost())
+                .disk_bound(work.is_disk_bound()),
             work,
             crew: crew.clone(),
             running: JoinSet::new(),

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use super::roster::{Address, Roster, SHUNNED, Time};
 
-/// The work of one thread that a task is packed up to.
+/// The work of one thread that a task is packed up to, unless its replies are large.
 pub const TASK_COST: Duration = Duration::from_millis(60);
 
 /// What even an empty task takes.
@@ -67,6 +67,7 @@ pub struct Schedule {
     live: BTreeMap<AttemptId, Attempt>,
     launched: usize,
     patience: f64,
+    task_cost: Duration,
     is_disk_bound: bool,
     /// For each accepted reply, the time it took over the time it should have. Sorted.
     stretches: Vec<f64>,
@@ -121,6 +122,7 @@ impl Schedule {
             live: BTreeMap::new(),
             launched: 0,
             patience,
+            task_cost: TASK_COST,
             is_disk_bound: false,
             stretches: Vec::new(),
             finishers: Vec::new(),
@@ -129,6 +131,10 @@ impl Schedule {
 
     pub fn disk_bound(self, is_disk_bound: bool) -> Self {
         Self { is_disk_bound, ..self }
+    }
+
+    pub fn packed_up_to(self, task_cost: Duration) -> Self {
+        Self { task_cost, ..self }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -310,7 +316,7 @@ impl Schedule {
 
     /// A stranded item travels alone, since it may be what makes its tasks fail.
     fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
-        attempt.cost + self.items[item].cost <= TASK_COST
+        attempt.cost + self.items[item].cost <= self.task_cost
             && !self.items[item].stranded
             && !self.items[attempt.items[0]].stranded
     }
