@@ -28,6 +28,8 @@ pub struct Recipe {
     /// Joined rows. Its leftmost scan is the driver.
     pub rows: Step,
     pub groups: Vec<Scalar>,
+    /// About how many values each of those has, by the statistics.
+    pub key_values: Vec<u64>,
     /// The first counts joined rows. A group exists once a row of `rows` has reached it.
     pub measures: Vec<Measure>,
     pub distributions: Vec<Distribution>,

@@ -8,6 +8,7 @@
 //! These are strata that cost nothing to load and need no declaring. A group lies wholly in one, so its
 //! estimate is just that of a query that has read more pairs. On the way to exact, the other values catch up.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -101,14 +102,20 @@ pub struct Focus {
 }
 
 impl Focus {
-    /// The first key that is a stored integer, date or string of the driver, unchanged.
+    /// Of the keys that are stored integers, dates or strings of the driver, unchanged, the one with the most values.
+    /// Its busy values have the fewest rows between them.
     pub fn of(recipe: &Recipe) -> Option<Self> {
         let focus = |(key, scalar): (usize, &ballpark_sql::Scalar)| {
             let is_text = *scalar.data_type() == DataType::Utf8View;
             let column = stored_column(recipe, &recipe.rows, scalar)?;
             (is_text || is_integer(scalar.data_type())).then_some(Self { key, column, is_text })
         };
-        recipe.groups.iter().enumerate().find_map(focus)
+        recipe
+            .groups
+            .iter()
+            .enumerate()
+            .filter_map(focus)
+            .min_by_key(|it| Reverse(recipe.key_values.get(it.key)))
     }
 
     /// Each group's value.

@@ -44,6 +44,7 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         distributions,
         sizings: Vec::new(),
         partitions: scope.partitions,
+        key_values: Vec::new(),
         keeps_replicates: false,
     };
     match &sums.counted_key {

@@ -197,6 +197,7 @@ fn laid_out(
     if let Some(outer) = over_keys {
         recipe = lower::over_keys(recipe, outer, &mut scope)?;
     }
+    recipe.key_values = query.groups.iter().map(|key| ranges::distinct(key, &scope) as u64).collect();
     design.apply(&mut recipe, groups_are_keys, &scope)?;
     recipe.sizings[recipe.rows.driver()].units.span_loads = key_of_a_group.is_some();
     let taken = substitutions.iter().map(|it| it.explain(&inputs));
