@@ -3,6 +3,7 @@
 //! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
 //! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
+mod packing;
 mod table;
 mod words;
 
@@ -12,8 +13,8 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_memory::compact;
-use ballpark_storage::vectorized;
 
+use self::packing::Packing;
 use self::table::{BLOCK_ROWS, Table};
 use self::words::{Spellings, words};
 pub use self::words::{is_integer, key_hashes, key_integers};
@@ -21,7 +22,8 @@ use crate::frame::{concatenate, take_all};
 
 /// The id of a key that is not there.
 pub const ABSENT: u32 = u32::MAX;
-/// Lone words below this always index the array. Larger ones do if the keys are expected to be as many.
+/// Lone words below this always index the array. Larger ones do if the keys are expected to be as many, or if they are
+/// pairs, which leave gaps.
 const DIRECT_WORDS: usize = 128 << 10;
 
 /// The array is given up once more than one key in so many lies beyond it.
@@ -30,6 +32,7 @@ const MOSTLY_DIRECT: usize = 8;
 #[derive(Debug)]
 pub struct Dictionary {
     spellings: Vec<Spellings>,
+    packing: Packing,
     direct: Vec<u32>,
     direct_limit: u64,
     table: Table,
@@ -42,8 +45,9 @@ impl Dictionary {
     pub fn new(columns: usize, expected: usize) -> Self {
         Self {
             spellings: (0..columns).map(|_| Spellings::default()).collect(),
+            packing: Packing::default(),
             direct: Vec::new(),
-            direct_limit: DIRECT_WORDS.max(4 * expected) as u64,
+            direct_limit: (DIRECT_WORDS * if columns == 2 { 4 } else { 1 }).max(4 * expected) as u64,
             table: Table::expecting(expected),
             with_nulls: Table::default(),
             len: 0,
@@ -73,7 +77,10 @@ impl Dictionary {
     ) -> Result<Vec<u32>> {
         let words = keys.iter().zip(&mut self.spellings).map(|(key, known)| known.intern_all(key));
         let words = words.collect::<Result<Vec<_>>>()?;
-        let (packed, nulls) = (packed(keys, &words), nulls_of(keys));
+        if self.len == 0 {
+            self.packing = Packing::choose(keys, &words);
+        }
+        let (packed, nulls) = (self.packing.apply(&words), nulls_of(keys));
         let nulls_of_each: Vec<_> = keys.iter().map(|key| key.logical_nulls()).collect();
         let (mut ids, mut key, mut unknown) = (vec![0; rows], Vec::new(), [0; BLOCK_ROWS]);
         for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
@@ -110,9 +117,12 @@ impl Dictionary {
 
     /// Each row's id, or [`ABSENT`]. As in a join, a key with a NULL in it equals nothing.
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        if self.len == 0 {
+            return Ok(vec![ABSENT; rows]);
+        }
         let words =
             keys.iter().zip(&self.spellings).map(|(key, known)| words(key, |value| known.find(value)));
-        let packed = packed(keys, &words.collect::<Result<Vec<_>>>()?);
+        let packed = self.packing.apply(&words.collect::<Result<Vec<_>>>()?);
         let (mut ids, mut key, mut unknown) = (vec![0; rows], vec![0; packed.len()], [0; BLOCK_ROWS]);
         for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
             self.probe(&packed, first, ids);
@@ -196,37 +206,6 @@ fn absent<'a>(ids: &[u32], places: &'a mut [u8; BLOCK_ROWS]) -> &'a [u8] {
         }
     }
     &places[..count]
-}
-
-/// The same keys in fewer words.
-fn packed(keys: &[ArrayRef], words: &[ScalarBuffer<u64>]) -> Vec<ScalarBuffer<u64>> {
-    let is_narrow = |of: &DataType| match of.primitive_width() {
-        Some(width) => width <= 4 && !of.is_floating(),
-        None => true, // a boolean, or a spelling
-    };
-    let (narrow, wide): (Vec<_>, Vec<_>) =
-        keys.iter().zip(words).partition(|(key, _)| is_narrow(key.data_type()));
-    let shared = narrow.chunks(2).map(|columns| match columns {
-        [(_, a), (_, b)] => {
-            let mut both = a.to_vec();
-            vectorized(
-                #[inline(always)]
-                || {
-                    for (a, &b) in both.iter_mut().zip(&b[..]) {
-                        *a = interleaved(*a, b);
-                    }
-                },
-            );
-            both.into()
-        }
-        _ => columns[0].1.clone(),
-    });
-    shared.chain(wide.into_iter().map(|(_, words)| words.clone())).collect()
-}
-
-/// Two words of 32 bits as one, which is small if both are.
-fn interleaved(a: u64, b: u64) -> u64 {
-    (b >> 8) << 40 | (a >> 8) << 16 | (b & 0xff) << 8 | a & 0xff
 }
 
 fn next(len: &mut u32) -> u32 {
@@ -334,12 +313,6 @@ mod tests {
                 prop_assert_eq!(id, wanted.map_or(ABSENT, |id| id as u32));
             }
         }
-    }
-
-    #[test]
-    fn two_narrow_keys_differ_in_every_bit() {
-        let bits = (0..32).flat_map(|bit| [interleaved(1 << bit, 0), interleaved(0, 1 << bit)]);
-        assert_eq!(bits.fold(0, |all, bit| all ^ bit), u64::MAX);
     }
 
     #[test]
