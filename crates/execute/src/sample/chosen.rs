@@ -119,7 +119,7 @@ struct Listed {
 impl Listed {
     /// `None` if there is no value.
     fn new(values: &[i64]) -> Option<Self> {
-        let slots = vec![*values.first()?; (values.len() * values.len()).next_power_of_two()];
+        let slots = vec![*values.first()?; (values.len() * values.len()).max(2).next_power_of_two()];
         let mut listed = Self { slots, multiplier: 0 };
         while !values.iter().copied().all(listed.test()) {
             listed.multiplier = rand::random::<u64>() | 1;
@@ -143,14 +143,15 @@ impl Listed {
     #[inline]
     fn test(&self) -> impl Fn(i64) -> bool + Copy {
         let (slots, multiplier) = (&self.slots[..], self.multiplier);
-        move |value| slots.get(slot(value, multiplier, slots.len())) == Some(&value)
+        // SAFETY: the slots are a power of two, at least two, and a slot has only so many bits.
+        move |value| unsafe { *slots.get_unchecked(slot(value, multiplier, slots.len())) == value }
     }
 }
 
 /// Of a power of two of slots.
 #[inline(always)]
 fn slot(value: i64, multiplier: u64, slots: usize) -> usize {
-    ((value as u64).wrapping_mul(multiplier) >> 1 >> (63 - slots.trailing_zeros())) as usize
+    ((value as u64).wrapping_mul(multiplier) >> (64 - slots.trailing_zeros())) as usize
 }
 
 #[cfg(test)]
