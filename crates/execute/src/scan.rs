@@ -1,13 +1,15 @@
 //! Reads the rows of a batch. Rows are narrowed down while they are still on disk, the cheapest test
 //! first, and only those that are left are decoded.
 
+use std::cell::Cell;
+
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Polynomial};
 use ballpark_sql::Scalar;
-use ballpark_storage::Rows;
+use ballpark_storage::{PAGE_VALUES, Rows};
 
 use crate::Counts;
 use crate::dictionary::key_integers;
@@ -19,8 +21,10 @@ use crate::sieve::{KeyTest, Sieve};
 use crate::steps::Sink;
 use crate::texts::{self, Texts};
 
-/// Rows are read about this many at a time, so that a few columns of them fit in a core's own cache.
-const SCANNED_ROWS: usize = 8 << 10;
+/// Rows are read so many at a time that about this many pass the filters. A frame's columns, and what is computed from
+/// them, then leave most of a core's own cache to the groups.
+const PASSING_ROWS: usize = 4 << 10;
+const MOST_SCANNED_ROWS: usize = 32 << 10;
 
 pub struct Scan<'a> {
     /// Of the table's columns.
@@ -32,12 +36,17 @@ pub struct Scan<'a> {
     /// Rows that fail one may be left out.
     pub tests: &'a [KeyTest<'a>],
     pub texts: Option<&'a Texts>,
+    /// How many rows to read at a time, by what the last of this input's rows yielded.
+    pub at_a_time: &'a Cell<usize>,
 }
 
 impl Scan<'_> {
     pub fn run(&self, batch: &Batch, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
+        let at_a_time = self.at_a_time;
+        at_a_time.set(at_a_time.get().max(PASSING_ROWS));
         let mut flush = |mut rows: Rows| {
+            let scanned = rows.len();
             if let Some(sieve) = at {
                 rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
@@ -56,20 +65,30 @@ impl Scan<'_> {
                 rows = self.sifted(rows, test)?;
             }
             rows = rows.with_runs()?;
-            sink(match fold {
+            let frame = match fold {
                 _ if rows.is_empty() => Frame::EMPTY,
                 Some(shape) => self.fold_runs(&rows, shape)?,
                 None => self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?,
-            })
+            };
+            if scanned >= PASSING_ROWS {
+                at_a_time.set((PASSING_ROWS * scanned / frame.rows().max(1)).min(MOST_SCANNED_ROWS));
+            }
+            sink(frame)
         };
         let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
         for (segment, ranges) in &batch.rows {
             for (range, draw) in ranges {
-                for start in range.clone().step_by(SCANNED_ROWS) {
-                    let end = range.end.min(start.saturating_add(SCANNED_ROWS as u32));
+                let mut start = range.start;
+                while start < range.end {
+                    // A cut inside a page would have it unpacked twice.
+                    let end =
+                        range
+                            .end
+                            .min((start as usize + at_a_time.get() - waiting).next_multiple_of(PAGE_VALUES)
+                                as u32);
                     some.push((start..end, *draw));
-                    waiting += (end - start) as usize;
-                    if waiting >= SCANNED_ROWS {
+                    waiting += (end - std::mem::replace(&mut start, end)) as usize;
+                    if waiting >= at_a_time.get() {
                         rows.push_labelled(segment, &std::mem::take(&mut some));
                         flush(std::mem::take(&mut rows))?;
                         waiting = 0;

@@ -3,7 +3,7 @@
 //! A partitioned lookup costs a round trip, and a sample's batches are small. So such a join holds the rows of many
 //! batches, and the steps above it are told where each one ends.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
@@ -49,6 +49,8 @@ pub struct Runner<'a> {
     joined: RefCell<Option<Feed<'a>>>,
     counts: RefCell<Vec<Counts>>,
     texts: Option<&'a Texts>,
+    /// For each input: see [`Scan::at_a_time`].
+    at_a_time: Vec<Cell<usize>>,
 }
 
 /// What the steps above ask of a tree's leftmost scan.
@@ -90,6 +92,7 @@ impl<'a> Runner<'a> {
             joined: RefCell::default(),
             counts,
             texts: None,
+            at_a_time: vec![Cell::new(0); recipe.inputs.len()],
         }
     }
 
@@ -355,6 +358,7 @@ impl<'a> Runner<'a> {
             columns,
             positions: wanted.positions,
             tests: wanted.tests,
+            at_a_time: &self.at_a_time[*input],
             texts: self.texts.filter(|texts| texts.input == *input),
         };
         let counts = scan.run(wanted.batch, wanted.at, fold, sink)?;

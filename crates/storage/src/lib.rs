@@ -34,7 +34,7 @@ pub use cache::Cache;
 pub use columns::Columns;
 pub use disk::NO_ROOM;
 pub use folder::{create_synced_folder, replace_file, replace_file_with, sync_folder};
-pub use format::{stored_integers, tidy_dictionaries};
+pub use format::{PAGE_VALUES, stored_integers, tidy_dictionaries};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
 pub use logical_type::{LogicalType, canonicalize, stored_field, without_logical_types};

@@ -27,7 +27,7 @@ use crate::paging::{Contents, NO_STOP};
 use crate::simd::{extend_mapped, vectorized};
 
 /// One block of the packer: 256 values.
-pub(crate) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
+pub const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
 /// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
 /// it a loop whose length the processor cannot predict.
 const BLOCK: usize = 16;
