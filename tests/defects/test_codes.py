@@ -178,3 +178,15 @@ def test_an_answer_with_two_text_keys_does_not_crowd_out_its_user(up):
             pass
         assert line
         assert cluster.sql("SELECT 1") == [[1]]
+
+
+@pytest.mark.parametrize("column", ["fewer", "more"])
+def test_a_focus_on_either_key_is_read_ahead(cluster, column):
+    table = f"focused_by_{column}"
+    keys = "draw(i, 1, 20) AS fewer, draw(i, 2, 30) AS more"
+    cluster.load(table, f"SELECT i AS id, {keys}, draw(i, 3, 100) AS x FROM range(3000000) r(i)", "--shard-key id")
+    sql = f"SELECT fewer, more, SUM(x) FROM {table} GROUP BY 1, 2"
+    asked = {"seed": 1, "until": 0.03, "max_step": 0.01, "focus": {"column": column, "values": ["7"]}}
+    ahead, even = cluster.last(sql, **asked), cluster.last(sql, without=["focus"], **asked)
+    assert ahead["state"] == "stopped"
+    assert 2 * ahead["rows_read"] < even["rows_read"]

@@ -89,6 +89,11 @@ impl Interest {
         self.bind(finish).map(drop)
     }
 
+    /// Which of the groups' keys its column is made from, if it is from just one.
+    pub fn key(&self, finish: &Finish) -> Option<usize> {
+        self.bind(finish).ok()?.0.columns().iter().copied().exactly_one().ok()
+    }
+
     pub(super) fn among(&self, view: &View, groups: &[u32]) -> Result<Met> {
         let (column, values) = self.bind(view.finish)?;
         let keys = widen(&view.evaluate(column, groups)?, values.data_type())?;

@@ -30,6 +30,8 @@ pub struct Recipe {
     pub groups: Vec<Scalar>,
     /// About how many values each of those has, by the statistics.
     pub key_values: Vec<u64>,
+    /// The one that its rounds are to be focused by, if it can be, whatever the statistics say.
+    pub preferred_key: Option<usize>,
     /// The first counts joined rows. A group exists once a row of `rows` has reached it.
     pub measures: Vec<Measure>,
     pub distributions: Vec<Distribution>,

@@ -25,6 +25,10 @@ impl Run {
             let keys = checked_rows(&self.exactly(listing, false).await?)?;
             Arc::make_mut(&mut plan).finish.set_listed_keys(keys);
         }
+        let named = self.asked().interest.and_then(|interest| interest.key(&plan.finish));
+        if let Some(key) = self.publisher.bookmark().grain.map_or(named, |grain| grain.preferred_key) {
+            Arc::make_mut(&mut plan).recipe.preferred_key = Some(key);
+        }
         Online::new(self, &plan, analysis)?.converge().await
     }
 

@@ -51,6 +51,8 @@ pub(super) struct Bookmark {
 /// How finely one plan's rows are cut. Neither that nor a route means anything to another plan.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Grain {
+    /// A resumed query keeps it, though its focus may have changed since.
+    pub preferred_key: Option<usize>,
     plan: u64,
     slices: u32,
 }
@@ -62,7 +64,7 @@ impl Grain {
         let order = (recipe.rows.aligned_inputs(), recipe.shuffled().is_some(), Focus::of(recipe));
         let mut plan = Xxh3::new();
         (tables, recipe.partitions, order).hash(&mut plan);
-        Self { plan: plan.digest(), slices }
+        Self { plan: plan.digest(), slices, preferred_key: recipe.preferred_key }
     }
 }
 

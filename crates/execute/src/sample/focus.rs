@@ -102,8 +102,8 @@ pub struct Focus {
 }
 
 impl Focus {
-    /// Of the keys that are stored integers, dates or strings of the driver, unchanged, the one with the most values.
-    /// Its busy values have the fewest rows between them.
+    /// Of the keys that are stored integers, dates or strings of the driver, unchanged, the preferred one, or else the
+    /// one with the most values, whose busy ones have the fewest rows between them.
     pub fn of(recipe: &Recipe) -> Option<Self> {
         let focus = |(key, scalar): (usize, &ballpark_sql::Scalar)| {
             let is_text = *scalar.data_type() == DataType::Utf8View;
@@ -115,7 +115,7 @@ impl Focus {
             .iter()
             .enumerate()
             .filter_map(focus)
-            .min_by_key(|it| Reverse(recipe.key_values.get(it.key)))
+            .min_by_key(|it| Reverse((recipe.preferred_key == Some(it.key), recipe.key_values.get(it.key))))
     }
 
     /// Each group's value.

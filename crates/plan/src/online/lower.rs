@@ -45,6 +45,7 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         sizings: Vec::new(),
         partitions: scope.partitions,
         key_values: Vec::new(),
+        preferred_key: None,
         keeps_replicates: false,
     };
     match &sums.counted_key {
