@@ -1,5 +1,6 @@
 //! Storage through its public interface, against plain Arrow and real files.
 
+mod codes;
 #[cfg(target_os = "linux")]
 mod cold;
 mod damage;
