@@ -32,6 +32,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Segments are not Parquet](segment-format.md)
 - [Decoding less](decoding-less.md)
 - [One format for column ids, side files and masks](one-new-format.md)
+- [A cheaper row](a-cheaper-row.md)
 - [Reading from disks](reading-from-disks.md)
 - [Compaction](compaction.md)
 - [Removing files safely](removing-files-safely.md)
@@ -105,6 +106,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 
 - [Loading through a spool](loading-through-a-spool.md)
 - [Loading from object stores](loading-from-object-stores.md)
+- [Telling a table's files from plain ones, and which version of an Iceberg table is current](telling-a-tables-files.md)
 - [Loads that were acknowledged, and were not what was given](loads-that-differ-from-their-files.md)
 - [Correcting rows by rewriting segments](correcting-by-rewriting.md)
 

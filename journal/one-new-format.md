@@ -4,8 +4,7 @@
 
 Three redesigns all need something of the stored data: a faster scan, joins that are laid out a column at a time, and
 corrections that cost what they touch. Each new format costs a migration that must be kept for ever. So this entry
-settles the format once, before that work divides. Only its first part is measured. The rest is a design, and
-[the architecture](../docs/architecture.md) says how much of it is built.
+settles the format once, before that work divides. Only its first part is measured. The rest is a design, none of which was built when this was written.
 
 ## The pages stay as they are
 
