@@ -94,6 +94,7 @@ def test_the_arrow_keys_pass_over_equal_rows(page):
 
 def test_data_and_errors_are_only_text(page):
     run(page, 'SELECT label AS "<b>bold</b>" FROM kinds ORDER BY id')
+    expect_state(page, "Exact")
     expect(page.get_by_role("columnheader")).to_have_text("<b>bold</b>")
     assert page.get_by_role("gridcell").all_text_contents() == [HOSTILE.replace("\x1b", "\\u001b"), "", "NULL"]
     run(page, 'SELECT "<img src=x onerror=alert(1)>" FROM kinds')
