@@ -23,6 +23,31 @@ draws the same units, and the variance is still that of pairs of slices.
 | Two small keys are packed to index an array. | Their word was too large for that unless both were under 256. |
 | A frame has about 4,096 rows after its filters. | A selective filter left frames of a hundred rows. |
 
+## What they gained
+
+**The changes were timed in three batches, and not one by one**: the run that was to build each commit ran out of time.
+These are mean core-seconds of the 24 questions that have estimates, on four workers of two threads. The host's load fell
+from about 100 to 20 meanwhile, and the first two rows are single runs, so believe no gap under a fifth.
+
+| Build | Usable | Exact |
+|---|---|---|
+| `c173364` | 0.60 | 1.78 |
+| Vectors at run time, on the same files (`8baffc0b`) | 0.49 | 1.59 |
+| The same, loaded again with large dictionaries | 0.50 | 1.54 |
+| Sums in one pass, the first look, and shared codes (`0d395348`) | 0.34 | 0.95 |
+
+The other five changes took the question of 184,000 groups from 1.8 to 0.56 to usable and from 5.6 to 2.0 to exact, and
+the headline only from 0.52 to 0.43 and from 1.26 to 1.13. [The whole](../docs/performance.md#exploring-one-table) is 2.6 times
+cheaper on both counts, [distinct counts](percentiles-and-distinct-counts.md) included. **Both aims are missed.**
+
+On Larkspur's joins, with 40 million events and fixed layouts, the headline gained 12% to 27% to exact, in one run of each
+of three layouts. Its slack in the 20 largest groups was 3.52, 1.36, 1.37 and 1.31 against 3.29, 1.33, 1.39 and 1.37 before
+(fixed and auto, by join key and by own key; 10 million events, 100 runs each).
+
+Loading Parquet cost +8% and −5% in two runs. CSV is unsettled: 5 million rows cost 40% and 54% more in two runs on a
+crowded machine, but 2 million took 11.8 to 16.1 core-seconds against 11.9 to 17.5 before in four alternating runs on
+another, with profiles that were alike.
+
 ## What failed, and wrong guesses
 
 - **Smaller frames were expected to gain much**, by leaving the cache to the groups. The headline took 1.43, 1.17, 1.13

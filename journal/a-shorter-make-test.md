@@ -31,7 +31,7 @@ tests were slow because they mostly wait, while each held four or five cores.
 | Four random worlds run at once, and the clients' files on three runners. | Neither is a serial chain of three minutes or more. |
 | 96 cases of SQL are data, on one cluster. | Some seconds. The gain is in reading and adding them. |
 
-The schedule for 32 cores works out at 520 s of build, 150 of faults, 180 of `apart` and 330 for the rest: just under 20 minutes. That is a calculation, not a run.
+The schedule for 32 cores works out at 520 s of build, 150 of faults, 180 of `apart` and 330 for the rest: just under 20 minutes. The first whole run, in a fresh clone on a quiet machine that had the system packages and the crates' sources, took 17 minutes 16 s: 443, 124, 160 and 305 s. It failed one browser test, which read its cells before the answer had come.
 
 The 1,224 names that `tests/defects` collects were the same after the cases of SQL had moved, and so were the 361 statements of those cases.
 
