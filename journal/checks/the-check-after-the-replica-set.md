@@ -60,3 +60,9 @@ The fault suite gained the scenario `texts`, but no rule. These runs had at most
 - Three known issues are new, and have no test: a false `catalog_forked`, JDBC's instants outside UTC, and totals or versions that load as data or numbers. The last two give wrong values.
 
 The wording and limits of the five promises in `docs/promises.md` are unchanged.
+
+## After the last fixes
+
+At `69ba7f8d`, seed 36913 had no violation in `etcd`, `embedded`, `flicker` or `cancels`, each run once, side by side on eight cores.
+The checker passed `--allow-outside-range` to its replacements, a change that a second reader found as strict. The author of the
+scan loop started these runs, so they are not an independent check.
