@@ -1,10 +1,13 @@
 """Local times follow the rules that are in force, in SQL and in the loader, and a query has one `now()`."""
 
+import json
 import subprocess
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness import eventually
+from test_catalog import change_node
 
 PICKUPS = """
     SELECT i AS id, (i % 4)::INTEGER AS depot, TIMESTAMP '2026-10-01' + INTERVAL (15 * i) MINUTE AS picked_up,
@@ -108,6 +111,169 @@ def test_jdbc_outside_utc_reads_an_instant_as_that_instant(cluster, tmp_path):
     java = ["java", "-ea", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
     url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
     assert subprocess.check_output([*java, url, cluster.token], text=True) == "2026-01-01T12:00:00Z"
+
+
+READ_EACH = """
+public class Read {
+    public static void main(String[] words) throws Exception {
+        var connection = java.sql.DriverManager.getConnection(words[0], "any", words[1]);
+        for (int at = 2; at < words.length; at++) {
+            var rows = connection.createStatement().executeQuery(words[at]);
+            rows.next();
+            System.out.println(rows.getTimestamp("t").toInstant());
+        }
+    }
+}"""
+
+
+def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries(cluster, tmp_path):
+    zoned, plain = "TIMESTAMPTZ '2026-01-01 14:00:00+02'", "TIMESTAMP '2026-01-01 12:00:00'"
+    cluster.sql("CREATE TABLE declared (id INTEGER, t TIMESTAMP WITH TIME ZONE, wall TIMESTAMP)")
+    cluster.sql(f"INSERT INTO declared VALUES (1, {zoned}, {plain})")
+    cluster.sql("ALTER TABLE declared ADD COLUMN added TIMESTAMPTZ")
+    cluster.sql("UPDATE declared SET added = t")
+    cluster.sql("CREATE TABLE copied AS SELECT * FROM declared")
+    cluster.sql(f"CREATE VIEW viewed AS SELECT {plain} AS wall, {zoned} AS t")
+    for zone in ("Europe/Oslo", None):
+        pq.write_table(pa.table({"t": pa.array([1767268800_000], pa.timestamp("ms", zone))}), tmp_path / "a.parquet")
+        cluster.run("load", "of_parquet", tmp_path / "a.parquet")
+        cluster.run("load", "pickups_again", "-", "--type", "t=TIMESTAMP", input="t\n2026-01-01 12:00:00\n")
+        cluster.run("load", "pickups_again", tmp_path / "a.parquet", "--replace")
+    cluster.run("load", "of_text", "-", input="t\n2026-01-01T14:00:00+02:00\n")
+    cluster.run("load", "of_flag", "-", "--type", "t=TIMESTAMPTZ", input="t\n2026-01-01 12:00:00\n")
+    tables = ["declared", "copied", "viewed", "of_parquet", "of_text", "of_flag", f"(VALUES ({zoned})) v(t)"]
+    instants = [
+        *(f"SELECT * FROM {table}" for table in tables),
+        "SELECT added AS t FROM declared",
+        "SELECT DISTINCT ON (id) t, id FROM declared ORDER BY id",
+        f"WITH s AS (SELECT {zoned} AS t) SELECT * FROM depots, (SELECT DISTINCT t FROM s) x ORDER BY depot LIMIT 1",
+        f"SELECT CASE WHEN depot >= 0 THEN {zoned} END AS t FROM depots",
+        f"SELECT wall AS t FROM declared UNION SELECT {zoned}",
+        "SELECT date_trunc('hour', t) AS t, COUNT(*) FROM declared GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT id, MAX(t + INTERVAL 0 DAY) AS t FROM declared JOIN depots ON id = depot GROUP BY id",
+        "SELECT (SELECT MIN(t) FROM viewed) AS t",
+        "SELECT COALESCE(FIRST_VALUE(t) OVER (ORDER BY id), t) AS t FROM declared",
+        "SELECT to_timestamp(1767268800) AS t",
+        f"SELECT * FROM generate_series({zoned}, {zoned}, INTERVAL 1 DAY) days(t)",
+    ]
+    local_times = [
+        *(f"SELECT wall AS t FROM {table}" for table in tables[:3]),
+        "SELECT t FROM pickups_again",
+        f"SELECT * FROM generate_series({plain}, {plain}, INTERVAL 1 DAY) days(t)",
+        "SELECT t::TIMESTAMP AS t FROM declared",
+        "SELECT t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/London' AS t FROM declared",
+        "SELECT CASE WHEN t < now() THEN wall END + (t - t) AS t FROM declared",
+        "SELECT MAX(wall) FILTER (WHERE t < now()) AS t FROM declared",
+    ]
+    (program := tmp_path / "Read.java").write_text(READ_EACH)
+    java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
+    url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
+    wanted = dict.fromkeys(instants, "2026-01-01T12:00:00Z") | dict.fromkeys(local_times, "2026-01-01T03:00:00Z")
+    read = subprocess.check_output([*java, url, cluster.token, *wanted], text=True).split()
+    assert dict(zip(wanted, read, strict=True)) == wanted
+
+
+#: Each statement runs often enough for the driver to prepare it, with noon in UTC for each parameter.
+RUN_EACH = """
+public class Run {
+    public static void main(String[] words) throws Exception {
+        var connection = java.sql.DriverManager.getConnection(words[0], "any", words[1]);
+        var noon = java.sql.Timestamp.from(java.time.Instant.parse("2026-01-01T12:00:00Z"));
+        for (int at = 2; at < words.length; at++) {
+            var outcomes = new java.util.TreeSet<String>();
+            try (var statement = connection.prepareStatement(words[at])) {
+                for (int n = 1; n < words[at].split("[?]", -1).length; n++) statement.setTimestamp(n, noon);
+                for (int run = 0; run < 7; run++) {
+                    var rows = statement.execute() ? statement.getResultSet() : null;
+                    outcomes.add(rows != null && rows.next() ? rows.getTimestamp(1).toInstant().toString() : "none");
+                }
+            } catch (java.sql.SQLException error) {
+                outcomes.add(error.getMessage().lines().findFirst().get());
+            }
+            System.out.println(String.join(" ", outcomes));
+        }
+    }
+}"""
+AT_NOON, NOON_IN_TOKYO = "2026-01-01T12:00:00Z", "2026-01-01T03:00:00Z"
+
+
+def in_tokyo(cluster, *statements):
+    (program := cluster.folder / "Run.java").write_text(RUN_EACH)
+    java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
+    url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
+    return subprocess.check_output([*java, url, cluster.token, *statements], text=True).splitlines()
+
+
+def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_not_beside_a_local_time(cluster):
+    cluster.sql("CREATE TABLE stops (t TIMESTAMPTZ, wall TIMESTAMP)")
+    outcomes = in_tokyo(
+        cluster,
+        "INSERT INTO stops VALUES (?, ?)",
+        "UPDATE stops SET t = ?, wall = ? WHERE t = ?",
+        "DELETE FROM stops WHERE t <> ? OR wall <> ?",
+        "SELECT t FROM stops WHERE t = ? AND wall = ?",
+        "SELECT wall FROM (SELECT * FROM stops) s WHERE t BETWEEN ? AND ? AND date_trunc('hour', wall) IN (?, ?)",
+        "SELECT t FROM stops WHERE wall AT TIME ZONE 'UTC' = ?",
+    )
+    assert "has an offset" in outcomes.pop()
+    assert outcomes == ["none"] * 3 + [AT_NOON] * 2
+    rows = cluster.sql("SELECT EXTRACT(hour FROM t), EXTRACT(hour FROM wall), COUNT(*) FROM stops GROUP BY ALL")
+    assert rows == [[12, 21, 7]]
+
+
+def as_an_earlier_catalog(cluster):
+    """The entries that made these tables are encoded alike in format 15."""
+    cluster.manage("down")
+    for entry in cluster.dir.glob("**/entries/*"):
+        entry.write_bytes(b"\x0f" + entry.read_bytes()[1:])
+    cluster.manage("up")
+
+
+def through_a_checkpoint(cluster):
+    as_an_earlier_catalog(cluster)
+    flags = cluster.nodes["coordinator-0"]["flags"]
+    version = cluster.last("SELECT COUNT(*) FROM old")["snapshot"]
+    cluster.manage("down")
+    change_node(cluster, "coordinator-0", flags=[*flags, "--history-seconds=1"])
+    cluster.manage("up")
+    eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
+    cluster.manage("down")
+    change_node(cluster, "coordinator-0", flags=flags)
+    cluster.manage("up")
+
+
+def as_an_earlier_backup(cluster):
+    cluster.run("backup", folder := cluster.folder / "earlier")
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["marks_instants"], listed["checksum"]
+    (folder / "backup.json").write_text(json.dumps(listed))
+    cluster.sql("DROP TABLE old")
+    cluster.run("restore", folder, "old")
+
+
+@pytest.mark.parametrize("bring_in", [as_an_earlier_catalog, through_a_checkpoint, as_an_earlier_backup])
+def test_jdbc_outside_utc_is_refused_an_earlier_releases_timestamps_until_they_are_declared(up, bring_in):
+    cluster, noon = up("--workers 1"), "TIMESTAMP '2026-01-01 12:00:00'"
+    cluster.load("old", f"SELECT {noon} AS t, {noon} AS wall")
+    bring_in(cluster)
+    cluster.sql(f"ALTER TABLE old ADD COLUMN added TIMESTAMP DEFAULT {noon}")
+    cluster.sql("CREATE TABLE copied AS SELECT * FROM old")
+    cluster.load("new", f"SELECT {noon} AS wall")
+    in_doubt = ["SELECT t FROM old", "SELECT MAX(wall) FROM old", "SELECT t FROM copied"]
+    assert all("ALTER COLUMN" in outcome for outcome in in_tokyo(cluster, *in_doubt))
+    assert "has an offset" in in_tokyo(cluster, "SELECT added FROM old WHERE t = ?")[0]
+    known = ["SELECT t::TIMESTAMPTZ FROM old", "SELECT added FROM old", "SELECT wall FROM new"]
+    assert in_tokyo(cluster, *known) == [AT_NOON, NOON_IN_TOKYO, NOON_IN_TOKYO]
+
+    cluster.sql("ALTER TABLE old ALTER COLUMN t TYPE TIMESTAMPTZ")
+    cluster.run("backup", cluster.folder / "later")
+    cluster.sql("DROP TABLE old")
+    cluster.run("restore", cluster.folder / "later", "old")
+    assert "ALTER COLUMN" in in_tokyo(cluster, in_doubt[1])[0]
+    cluster.sql("ALTER TABLE old ALTER COLUMN wall TYPE TIMESTAMP")
+    cluster.sql("INSERT INTO old SELECT * FROM old")
+    assert in_tokyo(cluster, *in_doubt[:2]) == [AT_NOON, NOON_IN_TOKYO]
+    assert "only between" in refusal(cluster, "ALTER TABLE old ALTER COLUMN t TYPE DATE")
 
 
 def test_U02_a_zone_may_come_from_a_column(cluster):

@@ -727,6 +727,46 @@ def corrections_stall(history):
     append(history, "corrections_stalled", done={})
 
 
+def shared_rows(history: History) -> list[int]:
+    """Their count, and then each writer's least and greatest number of updates, in the reading after the last one."""
+    return history.all("accounts_read")[-1]["teams"]["shared"]
+
+
+@caught_by("updates_count_once", "writers")
+def one_writer_overwrites_the_update_of_another(history):
+    shared_rows(history)[1:3] = [shared_rows(history)[1] - 1] * 2
+
+
+@caught_by("updates_count_once", "writers")
+def a_statement_that_is_sent_again_counts_twice(history):
+    shared_rows(history)[1:3] = [shared_rows(history)[1] + 1] * 2
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def an_update_misses_a_row_that_another_has_just_moved(history):
+    shared_rows(history)[1] -= 1
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def two_updates_each_leave_a_copy_of_a_row(history):
+    shared_rows(history)[0] += 1
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def an_update_reports_too_few_rows(history):
+    history.all("increment_acknowledged")[0]["outcome"] = "updated 0 rows"
+
+
+@caught_by("no_writer_starves", "writers")
+def writers_stall(history):
+    append(history, "writers_stalled", done="")
+
+
+@caught_by("no_writer_starves", "writers")
+def a_writer_is_refused(history):
+    append(history, "increment_failed", team="shared", last={})
+
+
 @caught_by("projections_get_built")
 def a_build_stalls(history):
     append(history, "projections_awaited", states={"wide": "building: 40%"}, are_built=False, seconds=60, reads=0)
@@ -787,6 +827,112 @@ def a_share_is_of_another_total(history):
 @caught_by("exact_is_exact", "growth")
 def a_lookup_misses_a_row_of_a_new_partition(history):
     updates(history, "partitioned", "exact")[-1]["rows"][0][1] -= 1
+
+
+@caught_by("in_two_zones", "zones")
+def a_load_is_on_three_hosts_of_one_zone(history):
+    zones = history.all("zoned")[0]["hosts"]
+    first_small_load(history).all("load_found")[0]["hosts"] = [host for host in zones if zones[host] == "zone-0"]
+
+
+@caught_by("whole_and_once", "zones")
+def a_row_is_lost_with_a_zone(history):
+    updates(history, "census", "exact")[-1]["rows"][0][1] -= 1
+
+
+def raced_lot(history: History) -> list[int]:
+    """Its number, rows and keys, and then each writer's least and greatest count, in the reading after the last change."""
+    return max(history.all("tallies_read")[-1]["lots"], key=lambda lot: (lot[3] > 0, lot[0]))
+
+
+def acknowledge_upsert(history: History, version: int, deletes: bool) -> None:
+    append(history, "upsert_sent", change=-version, lot=-1, version=version, deletes=deletes)
+    append(history, "change_acknowledged", change=-version)
+
+
+def read_feed(history: History, version: int) -> None:
+    append(history, "look_began", look=-1)
+    append(history, "feed_read", lots=[*history.all("feed_read")[-1]["lots"], [-1, 20, 20, version, version]])
+
+
+@caught_by("keys_stay_unique", "merges")
+def two_writers_both_insert_a_key(history: History) -> None:
+    raced_lot(history)[1] += 1
+
+
+@caught_by("keys_stay_unique", "merges")
+def a_merge_is_torn(history: History) -> None:
+    raced_lot(history)[4] += 1
+
+
+@caught_by("merges_count_once", "merges")
+def a_merge_is_overwritten(history: History) -> None:
+    raced_lot(history)[3:5] = [0, 0]
+
+
+@caught_by("merges_count_once", "merges")
+def a_merge_that_is_sent_again_counts_twice(history: History) -> None:
+    raced_lot(history)[3:5] = [raced_lot(history)[3] + 1] * 2
+
+
+@caught_by("the_highest_version_stays", "merges")
+def a_late_change_overwrites_a_newer_one(history: History) -> None:
+    acknowledge_upsert(history, 2, deletes=False)
+    acknowledge_upsert(history, 1, deletes=False)
+    read_feed(history, 1)
+
+
+@caught_by("the_highest_version_stays", "merges")
+def a_late_change_brings_back_a_deleted_key(history: History) -> None:
+    acknowledge_upsert(history, 2, deletes=True)
+    acknowledge_upsert(history, 1, deletes=False)
+    read_feed(history, 1)
+
+
+@caught_by("columns_change_at_once", "merges")
+def a_dropped_column_comes_back_with_its_old_values(history: History) -> None:
+    first = history.all("alter_sent")[0]
+    history.all("columns_read")[-1]["values"][first["column"]] = [first["default"]]
+
+
+@caught_by("columns_change_at_once", "merges")
+def a_row_that_was_being_merged_lacks_the_default(history: History) -> None:
+    last = [it for it in history.all("alter_sent") if it["default"]][-1]
+    history.all("columns_read")[-1]["values"][last["column"]] = [last["default"], None]
+
+
+@caught_by("statements_go_through", "merges")
+def a_merge_is_refused_for_another_writers_key(history: History) -> None:
+    append(history, "statement_failed", what="change 1", last={"error": {"code": "duplicate_key"}})
+
+
+@caught_by("only_a_drop_turns_a_statement_back", "merges")
+def merges_are_refused_for_an_added_column(history: History) -> None:
+    """More often than drops of unknown outcome could excuse."""
+    unknown = len(history.all("alter_sent")) - len(history.all("alter_acknowledged"))
+    append(history, "alter_sent", column="added", default=1)
+    for _ in range(unknown + 1):
+        append(history, "merge_tried", writer=0)
+        append(history, "merge_turned_back", writer=0, error={"code": "table_changed"})
+
+
+@caught_by("joins_follow_their_partners", "partners")
+def a_side_file_is_not_patched(history: History) -> None:
+    read = history.all("join_read")[-1]
+    read["rows"] = history.all("version_sent")[0]["answers"][read["question"]]
+
+
+@caught_by("estimates_follow_their_partners", "partners")
+def an_estimate_leaves_out_the_segments_that_are_not_laid_out(history: History) -> None:
+    read = history.all("join_read")[-1]
+    group, rows, _ = max(read["rows"], key=lambda row: int(row[1]))
+    read["estimates"].append([[group, {"low": 0.59 * int(rows), "high": 0.61 * int(rows)}]])
+
+
+@caught_by("changes_meet_side_files", "partners")
+def nothing_is_ever_laid_out(history: History) -> None:
+    for event in history.all("side_files_seen"):
+        event["state"] = "laid out: 0%"
 
 
 @functools.cache

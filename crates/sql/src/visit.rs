@@ -41,3 +41,48 @@ pub fn visit_relations<B>(
     _ = ast::visit_relations(tree, erased);
     outcome
 }
+
+/// Visits each part of an expression after its own parts, outside its subqueries.
+pub fn visit_own_expressions_mut(expr: &mut Expr, mut visit: impl FnMut(&mut Expr)) {
+    _ = VisitMut::visit(expr, &mut Own { visit: &mut visit, subqueries: 0 });
+}
+
+struct Own<'a> {
+    visit: &'a mut dyn FnMut(&mut Expr),
+    subqueries: usize,
+}
+
+impl ast::VisitorMut for Own<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.subqueries == 0 {
+            (self.visit)(expr);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Visits each SELECT after those inside it.
+pub fn visit_selects_mut(statement: &mut ast::Statement, mut visit: impl FnMut(&mut ast::Select)) {
+    struct Selects<'a>(&'a mut dyn FnMut(&mut ast::Select));
+    impl ast::VisitorMut for Selects<'_> {
+        type Break = ();
+
+        fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+            self.0(select);
+            ControlFlow::Continue(())
+        }
+    }
+    _ = VisitMut::visit(statement, &mut Selects(&mut visit));
+}

@@ -96,8 +96,7 @@ impl Tasks {
             let index = match pieces {
                 Some(pieces) => program.prepare_gathered(lookup, &pieces, &stop)?,
                 None => {
-                    let others: Vec<_> = kept.iter().map(|(_, index)| index).collect();
-                    let index = program.prepare_cached(lookup, &segments, &others, &stop)?;
+                    let index = program.prepare_cached(lookup, &segments, &stop)?;
                     kept.insert(key, index.clone());
                     index
                 }

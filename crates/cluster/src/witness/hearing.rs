@@ -109,6 +109,7 @@ mod tests {
     fn worker(name: String) -> Worker {
         Worker {
             host: name.clone(),
+            zone: None,
             address: name.clone(),
             disk: name.clone(),
             name,

@@ -10,6 +10,7 @@ mod checkpoint;
 mod codec;
 mod count_distinct;
 mod distinct;
+mod first_rows;
 mod fragment;
 mod fuse;
 mod interrupt;

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = &files![
     "session.js",
     "sidebar.js",
     "trail.js",
+    "upload.js",
     "verdict.js",
     "vendor/libraries.css",
     "vendor/libraries.js",

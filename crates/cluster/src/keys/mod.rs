@@ -1,0 +1,26 @@
+//! Changes by key: keeping a primary key true, and the writes that rest on one.
+//!
+//! There is no index and no lock. A write compares its keys with one version of the table, and the catalog takes it only if
+//! the table has gained no rows since. Otherwise the write compares its keys with just the segments that have come, and offers itself again.
+//!
+//! - `check`: loads that only add rows, and ALTER TABLE.
+//! - `upsert`: ON CONFLICT, and loads that replace or delete rows by their keys. `feed` reads such a load, and `tombstones` keeps
+//!   the versions at which keys were deleted.
+//! - `merge`: statements whose query has found the rows that they change.
+
+mod check;
+mod existing;
+mod feed;
+mod merge;
+mod tombstones;
+mod upsert;
+mod values;
+mod violations;
+
+pub(crate) use self::check::{KeyCheck, require_unique, set_primary_key};
+pub(crate) use self::feed::Changes;
+pub use self::feed::Upsert;
+pub(crate) use self::merge::Merge;
+pub(crate) use self::tombstones::{has_deleted_row, table_or_new, tombstones_load_id};
+pub(crate) use self::upsert::{insert_on_conflict, load_changes};
+pub(crate) use self::values::FewKeys;
