@@ -23,7 +23,6 @@ timed-test-long timed-test-short timed-test-clients timed-test-judge: CONFINED =
 # The build is the critical path, and leaves most cores idle in its second half.
 timed-lint-rust: CONFINED = nice -n 19
 TIMES := target/test-times
-FAULT_REPORTS := target/faults/*/report.txt
 CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast -- --test-threads $(TEST_THREADS)
 # These take minutes each. Left to their place in the alphabet, they would start late and end alone.
 LONG_TESTS := coverage:: random:: sql::intervals::
@@ -32,7 +31,7 @@ FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
 .PHONY: python-tools test-steps test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-corrections bench-fairness bench-feed bench-import bench-joins bench-load bench-lookup bench-masks bench-pricing bench-rows bench-segments bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -44,7 +43,7 @@ wheel:
 	.tools/wheel/bin/maturin build --release
 
 tools: python-tools
-	@scripts/install-tools build test dbt
+	@scripts/install-tools build test
 
 python-tools:
 	@scripts/install-tools python
@@ -63,9 +62,8 @@ lint-python: python-tools
 test:
 	@scripts/install-tools build lint
 	@echo "Building, and then testing. Steps that run side by side show their output when they end."
-	@mkdir -p target && rm -f $(TIMES) $(FAULT_REPORTS)
-	@$(MAKE) --no-print-directory timed-test-steps; status=$$?; echo; \
-	grep --no-messages --after-context 1 BROKEN $(FAULT_REPORTS) | cut -c -400; cat $(TIMES); exit $$status
+	@mkdir -p target && rm -f $(TIMES)
+	@$(MAKE) --no-print-directory timed-test-steps; status=$$?; echo; cat $(TIMES); exit $$status
 
 # `test-faults` and `test-apart` judge time limits, so each has the machine to itself. A step that fails stops no later test.
 test-steps:
@@ -142,12 +140,6 @@ bench-catalog: tools
 	cargo build $(CARGO_FLAGS) --bins --example phantoms
 	ETCD_QUOTA_BACKEND_BYTES=8589934592 .tools/venv/bin/python tests/bench_catalog.py
 
-bench-corrections: build tools
-	.tools/venv/bin/python tests/bench_corrections.py $(or $(SIZES),1e8 1e9) --feed 600
-
-bench-pricing: build tools
-	.tools/venv/bin/python tests/bench_pricing.py $(or $(SIZES),2e5 2e7)
-
 bench-fairness: build tools
 	.tools/venv/bin/python tests/bench_fairness.py
 
@@ -164,9 +156,6 @@ bench-load: build tools
 bench-lookup: build tools
 	.tools/venv/bin/python tests/bench_lookup.py 5e6 --workers 64 --hosts 4 --partitions 512
 
-bench-masks: build tools
-	.tools/venv/bin/python tests/bench_masks.py 1e8
-
 # Needs 20 GB of memory if TMPDIR is /dev/shm.
 bench-rows: build tools
 	.tools/venv/bin/python tests/bench_rows.py 1e8 1e9
@@ -176,20 +165,10 @@ bench-segments: build tools
 	unshare --mount .tools/venv/bin/python tests/bench_segments.py $(SEGMENTS)
 
 # It takes an hour.
-bench-feed: build tools
-	.tools/venv/bin/python tests/bench_feed.py
-
 bench-trickle: build tools
 	.tools/venv/bin/python tests/bench_trickle.py
 
 # Needs about 50 GB of memory if TMPDIR is /dev/shm.
-.PHONY: bench-bursts bench-rounds
-bench-bursts: build tools
-	.tools/venv/bin/python tests/bench_bursts.py 5e6 500 2000
-
-bench-rounds: build tools
-	.tools/venv/bin/python tests/bench_rounds.py 2e7 64x128 64x1024
-
 bench-workers: build tools
 	.tools/venv/bin/python tests/bench_workers.py 400e6 10 1000
 

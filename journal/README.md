@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 of the day on which it was written. [The manual](../docs) says what holds today.
 
 - [bugs/](bugs) has one file for each cause of a bug. Those named `in-*.md` list the early bugs of one part.
-- [checks/](checks) has the records of checks and of large runs, among them [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
+- [checks/](checks) has the records of checks and of large runs.
 
 ## Sampling and intervals
 
@@ -20,32 +20,21 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Winning the rows back](winning-the-rows-back.md). *Its allowances are superseded by [one rule for intervals](one-rule-for-intervals.md).*
 - [Misleading the rule](misleading-the-rule.md)
 - [Percentiles: a histogram, with a variance from bundles of pairs](percentiles.md)
-- [What exact percentiles and distinct counts cost](percentiles-and-distinct-counts.md). *Where the values fit in memory it is superseded by [the next](values-in-the-first-pass.md).*
-- [Keeping each group's values in the first pass](values-in-the-first-pass.md)
+- [What exact percentiles and distinct counts cost](percentiles-and-distinct-counts.md)
 - [Estimating queries that go on from their groups](nested-queries.md)
 - [Reading less: strata that a query makes for itself](focus.md)
 - [A partner's fraction in a focused query](counting-partners.md)
 - [What a focused round pays for searching](the-cost-of-searching.md)
-- [Sizing the first round by the question](sizing-the-first-round.md). *Superseded by [runs and strides](runs-and-strides.md).*
-- [Bounding a quotient by its own values](bounding-quotients.md)
-- [Where the CPU to usable goes, and focusing by periods](focusing-by-periods.md)
-- [Provisional columns, and stopping for most groups](provisional-columns.md)
+- [Sizing the first round by the question](sizing-the-first-round.md)
 
 ## Storage
 
 - [Segments are not Parquet](segment-format.md)
 - [Decoding less](decoding-less.md)
 - [One format for column ids, side files and masks](one-new-format.md)
-- [Columns come and go without a rewrite](column-maps.md)
-- [Skipping segments by value](skipping-by-value.md)
 - [A cheaper row](a-cheaper-row.md)
-- [The loop: buffers, pages, formulas and groups](the-loop.md)
-- [Sums by cell, in a plain scan](sums-by-cell.md)
-- [Excerpts: copies of outliers, and of the rows of busy values](excerpts.md)
-- [Runs and strides: a small first round that is not read in vain](runs-and-strides.md)
 - [Reading from disks](reading-from-disks.md)
 - [Compaction](compaction.md)
-- [Masks: versions that the catalog can add up, and compaction under writers](masks.md)
 - [Removing files safely](removing-files-safely.md)
 - [A full disk](a-full-disk.md)
 
@@ -54,29 +43,22 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Planning: DataFusion's front end, and our own join graph](planning.md)
 - [Measuring filters before a plan is settled](measuring-before-planning.md)
 - [SQL as analysts and their tools write it](analysts-sql.md)
-- [SQL for pricing: ASOF JOIN, first rows and calendars](pricing-sql.md)
 - [What DataFusion answers otherwise](what-datafusion-answers-otherwise.md)
 - [What the optimiser gets wrong](what-the-optimiser-gets-wrong.md)
 - [The rules that are trusted](the-rules-that-are-trusted.md)
 
 ## Joins and projections
 
-- [Planning a many-to-one join as columns](planning-joined-columns.md)
-- [Partners as arrays by slot](partners-by-slot.md)
-- [Keeping a partner's codes by row](codes-by-row.md)
-- [Perfect hash joins](perfect-hash-joins.md). *For most joins on a unique key it is superseded by [joined columns](planning-joined-columns.md).*
+- [Perfect hash joins](perfect-hash-joins.md)
 - [Getting a lookup table to every worker](fetching-a-lookup.md)
-- [A lookup table too large to cache](a-lookup-too-large-to-cache.md). *Its index lookup is superseded by [joined columns](planning-joined-columns.md) and [side files](side-files.md).*
+- [A lookup table too large to cache](a-lookup-too-large-to-cache.md)
 - [A lookup that outlives a change to its table](editions.md)
 - [Replies say what they rest on](replies-say-what-they-rest-on.md)
 - [The shuffled ripple join](shuffled-ripple.md). *Its protocol is superseded by [the second design](shuffle-second-design.md).*
-- [The shuffle, rebuilt](shuffle-second-design.md). *Its first rounds are superseded by [a shuffle with no search](a-shuffle-with-no-search.md).*
-- [A many-to-many join whose cost does not follow the table](a-shuffle-with-no-search.md)
+- [The shuffle, rebuilt](shuffle-second-design.md)
 - [Key filters between two samples](filters-between-two-samples.md)
-- [Projections](projections.md). *For most joins it is superseded by [joined columns](planning-joined-columns.md), [side files](side-files.md) and [dealing](dealing-segments.md).*
-- [Side files, for partners that fit no worker](side-files.md)
-- [Dealing each segment, in place of a dealt copy](dealing-segments.md)
-- [Joining a projection by lookups](joining-a-projection-by-lookups.md). *For most joins it is superseded by [side files](side-files.md).*
+- [Projections](projections.md)
+- [Joining a projection by lookups](joining-a-projection-by-lookups.md)
 - [A layout that holds still under load](a-steady-layout.md)
 
 ## Queries with no estimates
@@ -90,8 +72,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [What carries a round's tasks](transport.md)
 - [Scheduling: when to hedge, and who goes first](scheduling.md)
 - [Fairness between users](fairness.md)
-- [Admission control](admission-control.md). *Its rule for whom to refuse is superseded by [bursts](bursts.md).*
-- [Bursts: admitting what can be served, user by user](bursts.md)
+- [Admission control](admission-control.md)
 - [Small rounds, and the backlog after an outage](small-rounds-and-backlogs.md)
 - [A resumed query keeps its priority](resuming-in-the-background.md)
 - [The first line, in a burst](the-first-line.md)
@@ -106,10 +87,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Partitions follow the data, and not the workers](partitions-follow-the-data.md)
 - [Growing the number of partitions](growing-the-partitions.md)
 - [What a query costs on a thousand workers](a-thousand-workers.md)
-- [Keeping a thousand workers answering](rounds-on-a-thousand-workers.md). *Its merge tree and throttle are superseded by [the next](one-visit-to-each-worker.md).*
-- [One visit to each worker](one-visit-to-each-worker.md)
-- [A stand-in for slow holders](stand-ins.md)
-- [What grows with the cluster](what-grows-with-the-cluster.md)
+- [Keeping a thousand workers answering](rounds-on-a-thousand-workers.md)
 - [A catalog of production's size](a-catalog-of-productions-size.md)
 - [The collapse at sixteen billion](the-collapse.md)
 
@@ -117,27 +95,20 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 
 - [The catalog is a log, and its reads go through Raft](catalog-as-a-log.md)
 - [A catalog member's disk is never trusted on its own word](catalog-members.md)
-- [Mirroring the catalog on the workers](mirroring-the-catalog.md). *On five hosts or more, its quorums are superseded by [a bounded one](a-bounded-quorum-for-the-catalog.md).*
+- [Mirroring the catalog on the workers](mirroring-the-catalog.md)
 - [A bounded quorum for the catalog's mirrors](a-bounded-quorum-for-the-catalog.md)
 - [Sixty-four loaders fill the catalog](a-full-catalog.md)
 - [Placement is kept in the catalog, not hashed](placement.md)
-- [Zones, and repair that grows with the cluster](zones.md)
-- [Going on without lost rows](lost-rows.md)
-- [The catalog within etcd's quota](the-catalog-within-its-quota.md)
 - [Telling a cut from an outage](cut-off-or-outage.md)
 - [No wall clock is trusted](steady-clocks.md)
 
 ## Loading and correcting
 
-- [Changes by key, with no index and no lock](changes-by-key.md)
 - [Loading through a spool](loading-through-a-spool.md)
 - [Loading from object stores](loading-from-object-stores.md)
 - [Telling a table's files from plain ones, and which version of an Iceberg table is current](telling-a-tables-files.md)
 - [Loads that were acknowledged, and were not what was given](loads-that-differ-from-their-files.md)
-- [Correcting rows by rewriting segments](correcting-by-rewriting.md). *Superseded by [masks](correcting-by-masks.md), but for corrections of most of a segment.*
-- [Finding the rows of a correction, and committing it among other writers](correcting-by-masks.md)
-- [What a small correction costs](what-a-small-correction-costs.md)
-- [The syncs before an acknowledgment](syncs-before-an-acknowledgment.md)
+- [Correcting rows by rewriting segments](correcting-by-rewriting.md)
 
 ## Clients and access
 
@@ -145,9 +116,7 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Who holds a connection, and for how long](stopping-and-strangers.md)
 - [Serving PostgreSQL's clients](postgres-clients.md)
 - [Grants, sign-in and the history of queries](grants-and-history.md)
-- [What a query cost, by step and by node](what-a-query-cost.md)
 - [An embedded cluster, and files in SQL](an-embedded-cluster.md)
-- [Schemas, and tables of one's own](schemas.md)
 - [The console's time left](time-left.md)
 
 ## Testing

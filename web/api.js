@@ -22,8 +22,7 @@ export class UnknownOutcome extends Error {
 /** Only a query has inputs, so its first update settles what its text may not. */
 export const mayBeChange = (sql, last) => !PLAINLY_READS.test(sql) && !Object.keys(last?.inputs ?? {}).length;
 export const isFinal = (update) => !['running', 'waiting'].includes(update.state);
-/** A header can hold only ASCII, and a token that is pasted from a document may come in curly quotes. */
-export const setToken = (token) => sessionStorage.setItem('token', token.replace(/[^ -~]/g, ''));
+export const setToken = (token) => sessionStorage.setItem('token', token);
 export const token = () => sessionStorage.getItem('token');
 
 async function request(method, path, options) {
@@ -34,17 +33,12 @@ async function request(method, path, options) {
 }
 
 export const status = async (signal) => (await request('GET', 'status', { signal })).json();
-export const views = async () => (await request('GET', 'views')).json();
 export const me = async () => (await request('GET', 'me')).json();
 export const offersSignIn = async () => (await fetch('sign-in/offered')).json();
 export const saved = async () => (await request('GET', 'saved')).json();
 export const save = (name, query) =>
   request('PUT', `saved/${encodeURIComponent(name)}`, { body: JSON.stringify(query) });
 export const unsave = (name) => request('DELETE', `saved/${encodeURIComponent(name)}`);
-export async function upload(table, file, reading) {
-  const options = new URLSearchParams(Object.entries(reading).filter(([, value]) => value));
-  return (await request('POST', `tables/${encodeURIComponent(table)}/upload?${options}`, { body: file })).json();
-}
 export const focus = (id, groups) =>
   request('PUT', `query/${encodeURIComponent(id)}/focus`, { body: JSON.stringify(groups) });
 export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);

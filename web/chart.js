@@ -6,7 +6,6 @@ import { axis, colour, fit, valueAxis } from './plot.js';
 import { uPlot } from './vendor/libraries.js';
 
 const MOST_BARS = 40;
-const ROWS_LOOKED_AT = 1000;
 /** Told apart by the colour-blind too. */
 const LINE_COLOURS = ['#0072b2', '#d55e00', '#009e73', '#cc79a7', '#e69f00', '#56b4e9', '#555555'];
 
@@ -17,14 +16,6 @@ const label = (cells) => visible(cells.map((cell) => `${cell ?? 'NULL'}`).join('
 function span(cell) {
   if (isEstimate(cell)) return isBounded(cell) ? [cell.high, cell.low, cell.value] : [null, null, null];
   return Array(3).fill(cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
-}
-
-/** With no estimates to go by, the keys are taken to be as many of the first columns as tell the rows apart. */
-function likelyMeasures(numbers, { columns, rows }) {
-  const some = rows.slice(0, ROWS_LOOKED_AT);
-  const tellApart = (width) => new Set(some.map((row) => JSON.stringify(row.slice(0, width)))).size === some.length;
-  const candidates = numbers.filter((at) => at > 0 || !columns[1]);
-  return candidates.slice(Math.max(0, candidates.findIndex(tellApart)));
 }
 
 export class Chart {
@@ -39,9 +30,9 @@ export class Chart {
     const numbers = columns.flatMap((column, at) => (isNumeric(column) ? [at] : []));
     const measures = trail.measures.size
       ? [...trail.measures]
-      : likelyMeasures(numbers, trail.last);
+      : numbers.filter((at) => at > 0 || !columns[1]);
     const measure = measures.includes(trail.followedColumn()) ? trail.followedColumn() : measures[0];
-    const keys = trail.keys.filter((at) => !measures.includes(at));
+    const keys = columns.flatMap((_, at) => (measures.includes(at) ? [] : [at]));
     this.box.hidden = measure === undefined;
     if (this.box.hidden) return byId('chart-caption').replaceChildren('There are no numbers to chart.');
 

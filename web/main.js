@@ -8,13 +8,12 @@ import { byId, visible } from './dom.js';
 import { Editor } from './editor.js';
 import { download } from './export.js';
 import { Grid } from './grid.js';
-import { draftOf, keepDraft, keepStopped, remember, stoppedOf } from './history.js';
+import { remember } from './history.js';
 import { Plot } from './plot.js';
 import { Saved } from './saved.js';
 import { askToSignIn, expireLink, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar } from './sidebar.js';
 import { Trail } from './trail.js';
-import { wireUpload } from './upload.js';
 import { announce, drawVerdict } from './verdict.js';
 
 /** A live coordinator gives the status in about a second, even if no other node answers. */
@@ -43,7 +42,6 @@ function redraw() {
     byId('focus').disabled = !(isInexact && trail.followedGroup());
     byId('carry-on').hidden = !isInexact || Boolean(running) || api.mayBeChange(query.sql, trail.last);
     byId('run').disabled = isChanging();
-    byId('unfocus').hidden = !(isInexact && query.focus);
     byId('seek').hidden = !missing;
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
     const asChart = byId('as-chart').checked;
@@ -54,13 +52,6 @@ function redraw() {
   });
 }
 
-/** Which groups and columns must be as close as Stop at says. */
-function deciding() {
-  const groups = byId('largest').value;
-  const columns = byId('deciding').value.split(',').map((name) => name.trim()).filter(Boolean);
-  return groups < 1 ? { largest: 'all', share: Number(groups), columns } : { largest: groups, share: undefined, columns };
-}
-
 function run() {
   const sql = editor.text.trim();
   if (!sql || isChanging()) return;
@@ -68,7 +59,7 @@ function run() {
   query = {
     sql,
     until: Number(byId('until').value) || undefined,
-    ...deciding(),
+    largest: byId('largest').value,
     max_rows: Number(byId('max-rows').value),
     max_step: byId('slowly').checked ? 0.01 : undefined,
   };
@@ -116,9 +107,9 @@ function cancel() {
 /** To the chosen error if the chosen groups may not be there yet, and otherwise to exact. */
 function carryOn() {
   const [until, error] = [Number(byId('until').value), trail.last.relative_error ?? Infinity];
-  const isOtherRule = Object.entries(deciding()).some(([name, value]) => `${value}` !== `${query[name]}`);
-  query.until = until && (until < error || isOtherRule) ? until : undefined;
-  Object.assign(query, deciding(), { max_rows: Number(byId('max-rows').value) });
+  const largest = byId('largest').value;
+  query.until = until && (until < error || largest !== query.largest) ? until : undefined;
+  query.largest = largest;
   follow();
 }
 
@@ -133,13 +124,6 @@ async function focus(group) {
   toast(await done.then(() => `Reading first for ${query.focus.values}.`).catch(({ message }) => message));
 }
 
-async function unfocus() {
-  query.focus = undefined;
-  // The bounds that are shown are the focused group's, so a query that has stopped is judged afresh.
-  if (!running) return follow();
-  await api.focus(trail.last.query_id, null).catch(({ message }) => toast(message));
-}
-
 function showEnd(error, cancelled) {
   if (cancelled && trail.last) {
     trail.last = { ...trail.last, state: 'cancelled' };
@@ -150,38 +134,7 @@ function showEnd(error, cancelled) {
     trail = null;
     const word = error instanceof api.UnknownOutcome ? 'Outcome unknown' : 'Failed';
     announce(...(cancelled ? ['thin', 'Cancelled', ''] : ['failed', word, '', error.message]));
-    if (!cancelled) editor.markError(query.sql, error.message);
   }
-  redraw();
-}
-
-/** The controls that say how far a query is carried on. */
-const STOPPING_RULE = ['until', 'largest', 'deciding', 'max-rows'];
-
-/** Leaving the page cancels a query that is running. It is kept as one that the analyst has cancelled. */
-function keepWork() {
-  if (!user || !api.token()) return;
-  // An earlier estimate may have left the draft no room.
-  keepStopped(user.name, null);
-  keepDraft(user.name, editor.text);
-  const last = trail?.last;
-  if (!last || last.state === 'exact' || api.mayBeChange(query.sql, last)) return;
-  keepStopped(user.name, {
-    query,
-    last: { ...last, state: api.isFinal(last) ? last.state : 'cancelled' },
-    ms: trail.moments.at(-1).ms,
-    controls: STOPPING_RULE.map((id) => byId(id).value),
-  });
-}
-
-function restoreWork(name) {
-  const stopped = stoppedOf(name);
-  const isOtherLink = editor.text && editor.text.trim() !== stopped?.query.sql;
-  if (!editor.text && draftOf(name)) editor.text = draftOf(name);
-  if (!stopped || isOtherLink || query) return;
-  STOPPING_RULE.forEach((id, at) => (byId(id).value = stopped.controls[at]));
-  [query, trail] = [stopped.query, new Trail()];
-  trail.add(stopped.last, stopped.ms);
   redraw();
 }
 
@@ -191,14 +144,13 @@ async function refresh() {
     const me = await api.me();
     // The editor and the result are the last user's.
     if (user && user.name !== me.name) return location.reload();
-    if (!user) restoreWork(me.name);
     user = me;
     byId('me').textContent = visible(me.name);
-    const drawTables = ([{ tables }, views]) => {
+    const drawTables = ({ tables }) => {
       editor.learn(tables);
-      drawSidebar(tables, views, editor, me.name);
+      drawSidebar(tables, editor, me.name);
     };
-    await Promise.all([Promise.all([api.status(), api.views()]).then(drawTables), saved.draw(me)]);
+    await Promise.all([api.status().then(drawTables), saved.draw(me)]);
   } catch (error) {
     if (error.code !== 'unauthenticated') return drawUnreachable(error);
     await askToSignIn();
@@ -256,20 +208,15 @@ function openLink() {
 
 byId('run').onclick = run;
 byId('cancel').onclick = cancel;
-byId('export').onclick = () => download(trail);
+byId('export').onclick = () => download(trail.last);
 byId('carry-on').onclick = carryOn;
 byId('focus').onclick = () => focus(trail.followedGroup());
-byId('unfocus').onclick = unfocus;
-// Whoever asks about nearly all the groups wants to see them.
-byId('largest').onchange = () => deciding().share && (byId('max-rows').selectedIndex = byId('max-rows').length - 1);
 byId('seek').onclick = () => focus(trail.missingGroup());
 byId('as-chart').onchange = redraw;
 byId('copy-token').onclick = copyToken;
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');
-wireUpload(refresh);
-addEventListener('pagehide', keepWork);
 wireSession(() => showPage('query').then(() => editor.view.focus()));
 addEventListener(
   'keydown',

@@ -7,10 +7,8 @@ const MOMENTS = 200;
 const ROWS_KEPT = 1000;
 
 export class Trail {
-  /** The columns that hold estimates until they are exact. */
+  /** The columns that hold estimates until they are exact. The others tell rows apart. */
   measures = new Set();
-  /** The columns that tell rows apart. A provisional one may change, and so is among them only if there is no other. */
-  keys = [];
   moments = [];
   /** The cell that the plot follows: a row's key and a column. */
   followed = null;
@@ -21,14 +19,11 @@ export class Trail {
   arranged = null;
 
   keyOf(row) {
-    return JSON.stringify(this.keys.map((at) => row[at]));
+    return JSON.stringify(row.filter((_, at) => !this.measures.has(at)));
   }
 
   add(update, ms) {
     update.estimated.forEach((is, at) => is && this.measures.add(at));
-    const plain = [...update.columns.keys()].filter((at) => !this.measures.has(at));
-    const certain = plain.filter((at) => !update.provisional?.[at]);
-    this.keys = certain.length ? certain : plain;
     this.last = update;
     this.arranged = null;
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));
@@ -72,8 +67,8 @@ export class Trail {
 
   /** The first column that tells rows apart, if there are estimates to focus. */
   groupColumn() {
-    const at = this.keys.find((at) => !this.last.provisional?.[at]);
-    return this.measures.size && at !== undefined ? { at, name: this.last.columns[at].name } : null;
+    const at = this.measures.size ? this.last.columns.findIndex((_, at) => !this.measures.has(at)) : -1;
+    return at < 0 ? null : { at, name: this.last.columns[at].name };
   }
 
   followedGroup() {

@@ -31,16 +31,14 @@ export function drawVerdict(trail, query) {
   );
 }
 
-function judge(update, msToExact, { sql, focus, largest, share, columns }) {
+function judge(update, msToExact, { sql, focus, largest }) {
   const { state, rows, groups, unreachable, relative_error: error } = update;
   const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
-  const byShare = share ? `closest ${share * 100}% of the ${bySize}` : bySize;
-  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : byShare;
-  const inColumns = columns?.length ? visible(` in ${columns.join(', ')}`) : '';
+  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : bySize;
   const bounds =
     error === null
       ? `no bounds on ${focus ? '' : 'the '}${groupsJudged}`
-      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%${inColumns}, at 95% confidence`;
+      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
   const shown = groups > rows.length && `${rows.length.toLocaleString('en-US')} of ${count(groups, 'group')}`;
   const left = msToExact !== null && `exact in about ${Math.ceil(msToExact / 1000)} s`;
   switch (state) {

@@ -26,4 +26,4 @@ So the headline is usable for 2.8x less, and is no cheaper to finish: [the focus
 changes gained.
 
 These were taken by sending the queries with `"until": 0.01` and without, and reading the nodes' CPU from `/proc`.
-[Later runs on a quiet host](results-up-to-73ddae8f.md#the-baseline), where the client decides what is usable, gave 3.3x to 7.5x at `ed6c344`, and 2.6x to 5.3x at `977c40f`.
+[Later runs on a quiet host](../../docs/performance.md#the-baseline), where the client decides what is usable, gave 3.3x to 7.5x at `ed6c344`, and 2.6x to 5.3x at `977c40f`.

@@ -126,21 +126,14 @@ class Client:
         *,
         shard_key: str | None = None,
         time_column: str | None = None,
-        primary_key: str | Sequence[str] = (),
-        upsert: bool = False,
-        version_column: str | None = None,
-        operation_column: str | None = None,
         load_id: str | None = None,
     ) -> Loaded:
         """Appends a pandas, Polars or Arrow table, wholly or not at all, and returns once it is acknowledged.
 
         The table is created if there is none. A pandas index is loaded too, if it has a name.
-
-        With `upsert`, which the two columns imply, a row replaces the one that has its primary key, unless that one has a
-        higher value in `version_column`. A row with "delete" or "d" in `operation_column` deletes it.
         """
-        # Another thread may be in the middle of importing it.
-        is_pandas = isinstance(data, getattr(sys.modules.get("pandas"), "DataFrame", ()))
+        pandas = sys.modules.get("pandas")
+        is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
         if is_pandas:
             data = _with_index(data)
         elif isinstance(data, Mapping):
@@ -151,14 +144,9 @@ class Client:
             _require_one_kind_of_time(data, rows.schema)
         if load_id == "":
             raise ValueError("a load_id cannot be empty; leave it out for a random one")
-        key = [primary_key] if isinstance(primary_key, str) else primary_key
         options = {
             "shard_key": shard_key,
             "time_column": time_column,
-            "primary_key": ",".join('"' + name.replace('"', '""') + '"' for name in key),
-            "upsert": "true" if upsert else None,
-            "version_column": version_column,
-            "operation_column": operation_column,
             "load_id": str(uuid.uuid4()) if load_id is None else str(load_id),
             "id_is_random": "true" if load_id is None else None,
         }
@@ -212,15 +200,9 @@ class Query:
         """Every update, up to the exact one. Leaving the loop cancels the query."""
         return self._updates(self._request)
 
-    def until(self, relative_error: float, *, share: float | None = None, columns: str | Sequence[str] = ()) -> Update:
-        """The first answer whose largest groups are this close, such as 0.01 for 1%.
-
-        With a `share`, such as 0.95, that share of all the groups must be. If `columns` are named, only those count.
-        """
-        rule: dict[str, object] = {"columns": [columns] if isinstance(columns, str) else list(columns)}
-        if share is not None:
-            rule |= {"share": share, "largest": "all"}
-        return self._last({"max_rows": EVERY_GROUP, **rule, **self._request, "until": relative_error})
+    def until(self, relative_error: float) -> Update:
+        """The first answer whose largest groups are this close, such as 0.01 for 1%."""
+        return self._last({"max_rows": EVERY_GROUP, **self._request, "until": relative_error})
 
     def exact(self) -> Update:
         return self._last({**self._request, "max_rows": 1})

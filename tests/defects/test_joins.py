@@ -35,10 +35,7 @@ def cut_off(cluster, client):
     client.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
 
 
-@pytest.mark.parametrize(
-    "shape, without",
-    [("joined columns", []), ("hash lookup", ["joined_columns"]), ("partitioned lookup", ["cached_lookups"])],
-)
+@pytest.mark.parametrize("shape, without", [("hash lookup", []), ("index lookup", ["cached_lookups"])])
 def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape, without):
     """A DELETE gives a table and the projections that it spares the same mark. Workers must still tell their indexes apart."""
     cluster = up(f"--workers 2 {SMALL}")
@@ -80,9 +77,8 @@ def test_J01_two_projections_of_one_table_are_told_apart_after_a_delete(up):
     until_built(cluster)
     cluster.both("DELETE FROM products WHERE id = 5")
     for sql in queries:
-        for without in (["joined_columns"], []):
-            assert "from projection" in plan(cluster, sql, without=without)
-            cluster.check(sql, without=without)
+        assert "from projection" in plan(cluster, sql)
+        cluster.check(sql)
 
 
 def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
@@ -219,7 +215,7 @@ def test_J07_a_deviation_reaches_exact_when_a_filter_drops_a_sentinel(up):
     cluster.check(f"{sql} WHERE p.price < 1000000")
 
 
-def test_J08_a_large_lookup_is_right_after_the_partitions_grow(up):
+def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
     """Which keys are heavy depends on the number of partitions. A warm worker and a cold one must cut the same slices."""
     cluster = up(f"--workers 2 --copies 2 --partitions 2 --layout fixed {SMALL}")
     sales = "SELECT i AS id, CAST(hash(i) % 600000 AS BIGINT) AS item, i % 1000 AS price FROM range(1800000) r(i)"
@@ -231,7 +227,7 @@ def test_J08_a_large_lookup_is_right_after_the_partitions_grow(up):
         cluster.load("items", items, "--shard-key item")
     sql = "SELECT COUNT(*), SUM(s.price), SUM(i.weight) FROM sales s JOIN items i ON i.item = s.item"
     large = {"without": ["cached_lookups"], "max_step": 0.02}  # As if there were over 8 million items.
-    assert "partitioned lookup" in plan(cluster, sql, **large)
+    assert "index lookup" in plan(cluster, sql, **large)
 
     def check_while_changing_over(warm, cold):
         for update in cluster.updates(sql, **large):
@@ -285,15 +281,3 @@ def test_J10_a_projection_does_not_outlive_its_key_and_hold_up_its_table(up):
     cluster.run("grow", 8)
     for table in ("control", "sales"):
         eventually(lambda: "8 of 8 segments" in plan(cluster, f"SELECT SUM(id) FROM {table}", without=["projections"]), 30)
-
-
-def test_two_patterns_on_a_partner_of_very_many_texts_follow_its_corrections(up):
-    cluster = up("--workers 2")
-    name = "CASE WHEN i % 97 > 0 THEN md5(i::VARCHAR) END"
-    cluster.load("parts", f"SELECT i AS part, {name} AS name, i % 50 AS cost FROM range(300000) r(i)", "--shard-key part")
-    cluster.load("sales", "SELECT i AS id, i * 7 % 310000 AS part, i % 3 AS g FROM range(600000) r(i)", "--shard-key id")
-    join = "SELECT g, COUNT(*), SUM(cost) FROM sales LEFT JOIN parts USING (part)"
-    for turn in range(8):
-        cluster.check(f"{join} WHERE COALESCE(name, 'ab') LIKE '%ab%' AND COALESCE(name, '') NOT LIKE '%c{turn}%' GROUP BY g")
-        cluster.sql(correction := f"UPDATE parts SET name = 'ab' || part, cost = 7 WHERE part % 1000 = {turn}")
-        cluster.duckdb.execute(correction)

@@ -129,6 +129,7 @@ def test_N03_each_other_spelling_is_refused_too(cluster, db, monkeypatch):
         "SET ROLE reader",
         "SET LOCAL ROLE reader",
         "SET SESSION AUTHORIZATION reader",
+        "SET SCHEMA 'staging'",
         "SET NAMES 'LATIN1'",
         "SET TIME ZONE 'America/Chicago'",
         "SET TIME ZONE -6",

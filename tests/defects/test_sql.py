@@ -24,10 +24,10 @@ SALES = """
     FROM range(400000) t(i)"""
 
 
-def rows_or_refusal(cluster, sql, **options):
+def rows_or_refusal(cluster, sql):
     """The exact rows, or None if the statement is refused for a reason that is the user's to mend."""
     try:
-        update = cluster.last(sql, **options)
+        update = cluster.last(sql)
     except Refused as refusal:
         assert any(f'"{code}"' in refusal.body for code in REFUSALS), refusal.body
         return None
@@ -151,9 +151,8 @@ def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
     visits = "SELECT i // 2 AS visitor, i % 4 AS code, chr(97 + (i % 4)::INTEGER) AS page, DATE '2026-01-01' AS day FROM range(60000) t(i)"
     cluster.load("visits", visits)
     sql = "SELECT visitor, COUNT(DISTINCT {}), COUNT(*), MAX(day) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 3"
-    for without in (["estimates"], []):
-        cluster.check(sql.format("code"), without=without)
-        cluster.check(sql.format("page"), without=without)
+    cluster.check(sql.format("code"))
+    cluster.check(sql.format("page"))
     time.sleep(6)
     for name, node in cluster.nodes.items():
         peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10

@@ -23,16 +23,12 @@ import cancels
 import clocks
 import corrections
 import cut_off
-import dealt
 import drivers
 import growth
-import large_table
 import long_loads
-import merges
 import nested
 import old_catalog
 import overload
-import partners
 import pile_ups
 import projections
 import record
@@ -41,8 +37,6 @@ import storm
 import stragglers
 import strangers
 import texts
-import writers
-import zones
 from cluster import shell
 from faults import meanwhile
 from judge import judge
@@ -61,8 +55,6 @@ SCENARIOS = {
     "outages": storm.outages,
     "many_at_once": storm.many_at_once,
     "replacement": storm.replacement,
-    "zones": zones.whole_zones,
-    "several_workers": zones.several_workers,
     "pile_ups": pile_ups.survivable,
     "blackouts": pile_ups.blackouts,
     "repeats": pile_ups.repeats,
@@ -71,20 +63,14 @@ SCENARIOS = {
     "strangers": strangers.run,
     "cut_off": partial(cut_off.run, catalog="etcd"),
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
-    "workers_return": cut_off.workers_return,
     "clocks": clocks.run,
     "corrections": corrections.run,
-    "writers": writers.run,
-    "merges": merges.run,
     "drivers": drivers.run,
     "long_loads": long_loads.run,
     "nested": nested.run,
     "growth": growth.run,
     "texts": texts.run,
-    "large_table": large_table.run,
     "projections": projections.run,
-    "dealt": dealt.run,
-    "partners": partners.run,
     "cancels": partial(cancels.run, layout="fixed"),
     "cancels_auto": partial(cancels.run, layout="auto"),
     "cancels_in_company": cancels.in_company,
@@ -95,7 +81,7 @@ SCENARIOS = {
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
-SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "writers", "cancels", "cancels_auto"]
+SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels", "cancels_auto"]
 # These use every core, or measure what their cores can do.
 ALONE = [name for name in SCENARIOS if "cancels" in name or "overload" in name]
 # A scenario is ended after so long, and so many times `--hold`.

@@ -26,10 +26,8 @@ HEADLINE = """SELECT e.lane_id, AVG(e.revenue - q.cost * (1 + t.fuel_rate) - t.f
     WHERE e.event_time >= DATE '2025-06-{day:02}' GROUP BY e.lane_id"""
 SMALL_LOAD_ROWS = 2000
 SLOW_SHARE = 0.05
-# Each query of the mix is asked so many times, to show the cluster what is wanted.
-ASKINGS, KINDS = 6, 7
-# Only the segments that have been read get side files, so those are done when they stop growing, and not at 100%.
-SETTLED_SECONDS = 15
+# Each query of the mix is asked so many times, for so long, to show the cluster what is wanted.
+ASKINGS, PATIENCE_SECONDS = 6, 2
 
 
 @dataclass(frozen=True)
@@ -39,12 +37,6 @@ class Client:
 
     def ballpark(self, *words: str, **options) -> subprocess.CompletedProcess:
         return subprocess.run(["ballpark", *words], env=self.plan.environment(self.name), text=True, **options)
-
-    def output(self, *words: str) -> list[str]:
-        return self.ballpark(*words, stdout=subprocess.PIPE, check=True).stdout.splitlines()
-
-    def questions(self, literals: int, seed: int) -> list[str]:
-        return list(dict.fromkeys(self.output("analysts", "--list", f"--literals={literals}", f"--seed={seed}")))
 
     def wait(self, seconds: float) -> None:
         """Until every worker is up."""
@@ -68,31 +60,24 @@ class Client:
             print(done.stdout.splitlines()[-1], flush=True)
 
     def lay_out(self, seconds: float) -> None:
-        """Asks the analysts' questions until they are usable, and waits for the layouts to settle.
+        """Asks the analysts' questions without waiting for the answers, and then waits for the projections."""
 
-        One of each kind goes first, and all at once, so that one pass over the segments gets every column.
-        """
-        began = time.monotonic()
-        for batch in (self.questions(1, 0), self.questions(ASKINGS, 0)):
-            with ThreadPoolExecutor(KINDS) as pool:
-                ends = Counter(pool.map(self._ask_until_usable, batch, itertools.count()))
-            print(f"after {time.monotonic() - began:.0f} s, the queries have ended so: {dict(ends)}", flush=True)
-            self._wait_for_layouts(began, seconds)
+        def ask(sql: str) -> None:
+            deadline = time.monotonic() + PATIENCE_SECONDS
+            with self.plan.send("/v1/query", {"sql": sql, "max_rows": 1, "until": 0.01}, len(sql)) as reply:
+                all(time.monotonic() < deadline for _ in reply)
 
-    def _ask_until_usable(self, sql: str, coordinator: int) -> str:
-        with self.plan.send("/v1/query", {"sql": sql, "max_rows": 1, "until": 0.01}, coordinator) as reply:
-            *_, last = map(json.loads, reply)
-        return str(last.get("error") or last["state"])
+        def output(*words: str) -> list[str]:
+            return self.ballpark(*words, stdout=subprocess.PIPE, check=True).stdout.splitlines()
 
-    def _wait_for_layouts(self, began: float, seconds: float) -> None:
-        shown = None
+        began, shown = time.monotonic(), None
+        with ThreadPoolExecutor(7) as pool:
+            list(pool.map(ask, dict.fromkeys(output("analysts", "--list", f"--literals={ASKINGS}", "--seed=0"))))
         while (waited := time.monotonic() - began) < seconds:
-            rows = self.output("query", "SHOW PROJECTIONS", "--format=csv")[1:]
-            if (states := [row.split(",")[:2] for row in rows]) != shown:
+            rows = output("query", "SHOW PROJECTIONS", "--format=csv")[1:]
+            if (states := [row.split(",")[:4] for row in rows]) != shown:
                 print(f"{waited:4.0f} s: {(shown := states)}", flush=True)
-                changed = waited
-            built = all(state[1].startswith(("current", "laid out")) for state in states)
-            if states and built and waited > changed + SETTLED_SECONDS:
+            if states and all(state[1] == "current" for state in states):
                 return print(*rows, sep="\n")
             time.sleep(2)
         sys.exit("the projections are not built")

@@ -84,22 +84,18 @@ class Machine:
         self.start()
 
     def quiet(self, at: float) -> None:
-        """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle.
-
-        The third figure is that of the process that was busiest afterwards.
-        """
+        """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle."""
         pids = [pid for pid in map(self._pid, [*self._workers(), "coordinator"]) if pid]
 
-        def used(moment: float) -> list[float]:
+        def used(moment: float) -> float:
             # It is an error to be late.
             time.sleep(moment - time.time())
             stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
-            return [(int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK") for fields in stats]
+            return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
         samples = [used(at + offset) for offset in (-1, 0, CANCEL_SECONDS, CANCEL_SECONDS + 1)]
-        before, after = sum(samples[1]) - sum(samples[0]), sum(samples[3]) - sum(samples[2])
-        busiest = max(end - start for start, end in zip(samples[2], samples[3], strict=True))
-        print(f"{before:.2f} {after:.2f} {busiest:.2f}")
+        before, after = samples[1] - samples[0], samples[3] - samples[2]
+        print(f"{before:.2f} {after:.2f}")
         sys.exit(after > IDLE_CORES * len(pids))
 
     def profile(self, seconds: float) -> None:
@@ -144,8 +140,7 @@ class Machine:
         (self.data / f"{name}.pid").write_text(str(process.pid))
 
     def _pid(self, name: str) -> int | None:
-        # A power cut may leave the file empty.
-        with suppress(OSError, ValueError):
+        with suppress(OSError):
             pid = int((self.data / f"{name}.pid").read_text())
             return pid if os.readlink(f"/proc/{pid}/exe") else None
         return None

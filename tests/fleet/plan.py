@@ -68,6 +68,6 @@ class Plan:
         url, headers = self.urls[coordinator % len(self.urls)], {"Authorization": f"Bearer {self.token}"}
         return urlopen(Request(url + path, body and json.dumps(body).encode(), headers), timeout=60)
 
-    def status(self, coordinator: int = 0) -> dict:
-        with self.send("/v1/status", coordinator=coordinator) as reply:
+    def status(self) -> dict:
+        with self.send("/v1/status") as reply:
             return json.load(reply)

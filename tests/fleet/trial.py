@@ -11,9 +11,7 @@ import sys
 from pathlib import Path
 
 from client import Client
-from corrector import Corrector
 from machine import Machine
-from meter import Meter
 from plan import Plan
 
 # Each step is a method of that name. These are its flags, with their defaults.
@@ -34,11 +32,6 @@ STEPS = {
         "heaviest": {},
         "trickle": {"seconds": 480.0, "every": 5.0},
         "cancel": {"at": 0.0, "queries": 60},
-    },
-    Corrector: {"correct": {"seconds": 480.0, "every": 5.0}},
-    Meter: {
-        "costs": {"seed": 0, "until": 0.01, "patience": 40.0},
-        "watch": {"seconds": 3600.0, "every": 5.0},
     },
 }
 
@@ -81,8 +74,7 @@ def main() -> int | None:
     plan = Plan.read(folder)
     if step == "ballpark":
         os.execvpe("ballpark", ["ballpark", *options["words"]], plan.environment(me))
-    kind = next(kind for kind, steps in STEPS.items() if step in steps)
-    actor = Machine(plan, me, data, logs) if kind is Machine else kind(plan, me)
+    actor = Machine(plan, me, data, logs) if step in STEPS[Machine] else Client(plan, me)
     return getattr(actor, step)(**options)
 
 

@@ -8,17 +8,16 @@ use std::time::Duration;
 use ballpark::client::printable_lines;
 use ballpark::local::ClusterCommand;
 use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: ballpark_memory::Allocator = ballpark_memory::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Join-and-aggregate SQL over a cluster: estimates with honest bounds, until the exact answer lands.
 #[derive(Parser)]
 #[command(name = "ballpark", version, args_override_self = true)]
-#[expect(clippy::large_enum_variant, reason = "a process has one")]
 enum Command {
     #[command(flatten)]
     Client(ballpark::client::Command),
@@ -43,7 +42,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         // As for any program that Ctrl-C ends. The table has said so already.
         Err(error)
-            if error.downcast_ref::<Error>().is_some_and(|error| error.code == Code::Cancelled)
+            if error.downcast_ref::<Error>().is_some_and(|error| error.code == "cancelled")
                 && stdout().is_terminal() =>
         {
             ExitCode::from(130)

@@ -6,14 +6,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use tokio::time::sleep;
 
 use crate::follower::{Follower, aside};
 use crate::history::{History, Lasting, decode, encode, encode_checkpoint, nonce_of};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
-use crate::log::{Log, LogSize, Tail};
+use crate::log::{Log, Tail};
 use crate::mirror::forked;
 use crate::signature::Place;
 use crate::{
@@ -50,7 +50,7 @@ impl Settings {
     pub fn check(self) -> Result<Self> {
         if !self.partitions.is_power_of_two() || self.copies == 0 {
             return Err(Error::user(
-                Code::BadSettings,
+                "bad_settings",
                 "partitions must be a power of two, and copies at least 1",
             ));
         }
@@ -99,7 +99,7 @@ impl Catalog {
         let Settings { partitions, copies } = settings.check()?;
         let found = Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies };
         match self.append(found, false).await {
-            Err(error) if error.code != Code::Founded => Err(error),
+            Err(error) if error.code != "founded" => Err(error),
             _ => Ok(()),
         }
     }
@@ -173,10 +173,10 @@ impl Catalog {
         tokio::select! {
             biased;
             latest = self.latest() => latest,
-            () = until_lost => Err(Error::transient(Code::CatalogUnavailable, message)),
-            () = until_too_late, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
-            () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
-            () = until_leaderless, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
+            () = until_lost => Err(Error::transient("catalog_unavailable", message)),
+            () = until_too_late, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
+            () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
+            () = until_leaderless, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
         }
     }
 
@@ -239,7 +239,7 @@ impl Catalog {
         }
         let message =
             "a worker's mirror of the catalog has changes that no coordinator of this cluster has signed";
-        Err(Error::transient(Code::ForgedMirror, message))
+        Err(Error::transient("forged_mirror", message))
     }
 
     fn must_agree_with(&self, excerpt: &Excerpt) -> Result<()> {
@@ -299,10 +299,6 @@ impl Catalog {
     /// Of a version that is known.
     pub fn fingerprint(&self, version: u64) -> Fingerprint {
         self.follower.known().fingerprint(version)
-    }
-
-    pub async fn size(&self, within: Duration) -> Option<LogSize> {
-        self.log.size(within).await
     }
 
     /// The first version that can still be read.
@@ -386,7 +382,7 @@ impl Catalog {
             }
             let history = self.follower.known();
             if id.is_some_and(|id| self.withdrawn.lock().contains(&nonce_of(id))) {
-                return Err(Error::user(Code::Cancelled, "the change was cancelled"));
+                return Err(Error::user("cancelled", "the change was cancelled"));
             }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
@@ -419,7 +415,7 @@ impl Catalog {
                 }
                 Err(error) => Some(error),
             };
-            if let Some(full) = trouble.as_ref().filter(|error| error.code == Code::CatalogFull) {
+            if let Some(full) = trouble.as_ref().filter(|error| error.code == "catalog_full") {
                 return Err(full.clone());
             }
             if began.elapsed() > SETTLE_WITHIN {
@@ -498,9 +494,9 @@ fn records_after(tail: &Tail, after: u64) -> impl Iterator<Item = (Place, &[u8])
 }
 
 fn gone(version: u64) -> Error {
-    Error::user(Code::SnapshotGone, format!("snapshot {version} is no longer kept; run the query again"))
+    Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
 }
 
 fn outcome_unknown(why: &str) -> Error {
-    Error::transient(Code::OutcomeUnknown, format!("the catalog may or may not have taken the change: {why}"))
+    Error::transient("outcome_unknown", format!("the catalog may or may not have taken the change: {why}"))
 }

@@ -6,15 +6,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{SegmentId, SegmentInfo, SegmentVersion, require_fit_key, with_primary_key};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{SegmentId, SegmentInfo};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Alteration, Correction, MaskMerge, ProjectionChange, Proposal, Provenance, Publication,
-    Refresh, Replacement, ReplicaSet, RestoredReceipt, RestoredTombstones, SchemaChange, Snapshot, Stored,
-    Table, TableReplacement, View, Worker, Write,
+    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Refresh, ReplicaSet,
+    RestoredReceipt, Snapshot, Stored, Table, View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
@@ -45,9 +44,6 @@ pub enum Change {
         /// The [`Provenance::digest_of_files`] that the table must still have. Only the rules need it.
         #[serde(skip)]
         files_seen: Option<u64>,
-        /// As in [`Snapshot::require_keys_checked`]. Only the rules need it.
-        #[serde(skip)]
-        keys_checked_at: Option<u64>,
         /// They keep the table's projections current. One that cannot land is left out, and the load lands without it.
         refreshes: Vec<Refresh>,
     },
@@ -70,8 +66,8 @@ pub enum Change {
     DropView {
         name: String,
     },
-    /// A [`Self::Replace`] as formats up to 15 have it. It is only read.
-    FormerReplace {
+    /// Swaps segments for others with the same rows.
+    Replace {
         table_id: u64,
         begun: u64,
         removed: Vec<SegmentId>,
@@ -86,8 +82,8 @@ pub enum Change {
     Sweep {
         horizon: u64,
     },
-    /// A [`Self::Join`] as formats up to 15 have it. It is only read.
-    FormerJoin(Vec<Worker>),
+    /// Workers that have started. One that comes with another disk holds nothing.
+    Join(Vec<Worker>),
     /// The worker stops being anyone's home, and keeps serving what it holds.
     Retire {
         worker: String,
@@ -119,9 +115,6 @@ pub enum Change {
         remembered_files: OrdMap<String, String>,
         /// What it does to rows, so that an undo can do it again. It is empty if that cannot be done.
         rewrite: Option<Vec<u8>>,
-        /// Those that the undone load had dropped. Entries of earlier releases end before this.
-        #[serde(deserialize_with = "crate::history::if_present")]
-        tombstones: Option<Box<RestoredTombstones>>,
     },
     /// The load with this id, which is yet to come, restores the rows of these loads. Its table gets their receipts in the
     /// same step as their rows, so that one which is sent again still counts once.
@@ -148,23 +141,6 @@ pub enum Change {
     DropStashedHistory {
         id: u128,
     },
-    Write(Box<Write>),
-    Replace(Replacement),
-    MergeMasks(MaskMerge),
-    /// With no columns, the table has no key any more.
-    SetPrimaryKey {
-        table: String,
-        key: Vec<usize>,
-    },
-    Alter(Box<Alteration>),
-    /// Workers that have started. One that comes with another disk holds nothing.
-    Join(#[serde(with = "crate::zones::with_zones")] Vec<Worker>),
-    /// How many copies of each segment to aim for. Repair then makes or drops them.
-    SetCopies {
-        copies: u32,
-    },
-    Schema(SchemaChange),
-    ReplaceTable(Box<TableReplacement>),
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -173,29 +149,8 @@ pub const NO_TABLE: u64 = 0;
 impl Change {
     /// The same change, as it would be written today.
     pub(crate) fn updated(self) -> Self {
-        match self {
-            Self::FormerCorrect { correction, begun, added } => Self::Correct {
-                correction,
-                begun,
-                added,
-                remembered_files: OrdMap::new(),
-                rewrite: Some(Vec::new()),
-                tombstones: None,
-            },
-            Self::FormerReplace { table_id, begun, removed, added } => {
-                let removed = removed.into_iter().map(SegmentVersion::whole).collect();
-                Self::Replace(Replacement {
-                    table_id,
-                    schema: None,
-                    begun,
-                    removed,
-                    added,
-                    masks: Vec::new(),
-                })
-            }
-            Self::FormerJoin(workers) => Self::Join(workers),
-            current => current,
-        }
+        let Self::FormerCorrect { correction, begun, added } = self else { return self };
+        Self::Correct { correction, begun, added, remembered_files: OrdMap::new(), rewrite: Some(Vec::new()) }
     }
 }
 
@@ -208,20 +163,12 @@ pub struct Definition {
 }
 
 impl Definition {
-    /// A new table, with this primary key. Rows are found by their shard key, so that is the key's first column, unless another was chosen.
-    pub fn keyed_by(&self, key: &[usize]) -> Result<Self> {
-        require_fit_key(&self.schema, key)?;
-        let (schema, shard_key) =
-            (with_primary_key(&self.schema, key), self.shard_key.or(key.first().copied()));
-        Ok(Self { schema, shard_key, ..self.clone() })
-    }
-
     pub fn require_fit_time_column(&self) -> Result<()> {
         let field = self.time_column.map(|column| self.schema.field(column));
         let unfit = field.filter(|it| !(it.data_type().is_temporal() || it.data_type().is_integer()));
         let Some((name, data_type)) = unfit.map(|it| (it.name(), it.data_type())) else { return Ok(()) };
         let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
-        Err(Error::user(Code::BadSchema, message))
+        Err(Error::user("bad_schema", message))
     }
 }
 
@@ -258,54 +205,38 @@ impl Snapshot {
     /// Moves on to the next version. Only the parts that other snapshots share, and that change, are copied.
     pub(crate) fn apply(&mut self, change: &Change) {
         self.version += 1;
-        let may_rename_or_drop =
-            !matches!(change, Change::Load { .. } | Change::Write(_) | Change::Holders { .. });
-        let before = may_rename_or_drop.then(|| self.tables.clone());
-        self.take_effect(change);
-        before.inspect(|before| self.move_tombstones(before));
-    }
-
-    fn take_effect(&mut self, change: &Change) {
         match change {
             Change::Found { partitions, copies, .. } => {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }
             Change::CreateTable(table) => self.append(table, Vec::new(), &Provenance::default()),
-            Change::DropTable { name } => drop(self.drop_table(name)),
-            Change::Schema(change) => self.change_schema(change),
-            Change::ReplaceTable(replacement) => self.replace_table(replacement),
+            Change::DropTable { name } => {
+                self.tables.remove(name);
+                self.restart_projections_of(name);
+            }
             Change::Load { table, segments, provenance, refreshes, .. } => {
                 self.append(table, self.stored(segments), provenance);
                 refreshes.iter().for_each(|refresh| self.refresh(refresh));
             }
             Change::Projection(change) => self.change_projection(change),
             Change::Publish(publication) => self.publish(publication),
-            Change::Correct { correction, added, remembered_files, tombstones, .. } => {
-                self.correct(correction, self.stored(added), remembered_files);
-                tombstones.iter().for_each(|it| self.restore_tombstones(it, correction.mark));
+            Change::Correct { correction, added, remembered_files, .. } => {
+                self.correct(correction, self.stored(added), remembered_files)
             }
-            Change::FormerCorrect { .. } | Change::FormerReplace { .. } | Change::FormerJoin(_) => {
-                unreachable!("it has been updated")
+            Change::FormerCorrect { correction, added, .. } => {
+                self.correct(correction, self.stored(added), &OrdMap::new())
             }
             Change::Retain { table, retention } => {
                 if let Some(table) = self.tables.get_mut(table) {
                     Arc::make_mut(table).retention.clone_from(retention);
                 }
             }
-            Change::SetPrimaryKey { table, key } => {
-                if let Some(table) = self.tables.get_mut(table).map(Arc::make_mut) {
-                    table.schema = with_primary_key(&table.schema, key);
-                }
-            }
             Change::CreateView { name, view, .. } => {
                 drop(Arc::make_mut(&mut self.views).insert(name.clone(), view.clone()))
             }
             Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
-            Change::Write(write) => self.write(write),
-            Change::Replace(replacement) => self.replace(replacement),
-            Change::MergeMasks(merge) => self.merge_masks(merge),
+            Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
             Change::Holders { changes, .. } => self.change_holders(changes),
-            Change::Alter(alteration) => self.alter(alteration),
             Change::Receipts { .. } => {}
             Change::ProposeReplicas(set) => {
                 Arc::make_mut(&mut self.replicas).proposal =
@@ -331,10 +262,6 @@ impl Snapshot {
                 self.partitions = *partitions;
                 self.place();
             }
-            Change::SetCopies { copies } => {
-                self.copies = *copies;
-                self.place();
-            }
             Change::Remove { worker } => drop(Arc::make_mut(&mut self.workers).remove(worker)),
             Change::Coordinator { name, address } => {
                 Arc::make_mut(&mut self.coordinators).insert(name.clone(), address.clone());
@@ -348,16 +275,24 @@ impl Snapshot {
         self.mark_pending(&definition.name, &Vec::from_iter(segments.iter().map(|stored| stored.info.id)));
         let new = || Arc::new(Table::new(self.version, definition.clone()));
         let table = Arc::make_mut(self.tables.entry(definition.name.clone()).or_insert_with(new));
-        table.append(table.in_own_columns(&definition.schema, segments));
+        table.append(segments);
         Arc::make_mut(&mut table.provenance).add(load);
     }
 
-    pub fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
-        segments.iter().map(|placed| Arc::new(self.stored_one(placed))).collect()
+    fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
+        let added = self.stored(added);
+        if let Some(table) = self.table_mut(|table| table.is(table_id, removed)) {
+            removed.iter().for_each(|&id| table.segments.remove(id));
+            table.add(added);
+        }
     }
 
-    pub(crate) fn stored_one(&self, Placed { info, copies }: &Placed) -> Stored {
-        Stored::new(info.clone(), self.standing(copies).map(|worker| worker.name.clone()).collect())
+    pub(crate) fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
+        let stored = |placed: &Placed| Stored {
+            info: placed.info.clone(),
+            holders: self.standing(&placed.copies).map(|worker| worker.name.clone()).collect(),
+        };
+        segments.iter().map(stored).map(Arc::new).collect()
     }
 
     fn change_holders(&mut self, changes: &[HolderChange]) {
@@ -402,13 +337,13 @@ impl Snapshot {
     }
 
     fn set_holders(&mut self, id: SegmentId, holders: Vec<String>) {
-        if let Some(table) = self.table_mut(|table| table.segments.file(id).is_some()) {
+        if let Some(table) = self.table_mut(|table| table.segments.get(id).is_some()) {
             table.segments.set_holders(id, holders);
         }
     }
 
     /// A table, or the rows of a projection.
-    pub(crate) fn table_mut(&mut self, is_wanted: impl Fn(&Table) -> bool) -> Option<&mut Table> {
+    fn table_mut(&mut self, is_wanted: impl Fn(&Table) -> bool) -> Option<&mut Table> {
         if let Some(name) = self.tables.values().find(|table| is_wanted(table)).map(|it| it.name.clone()) {
             return self.tables.get_mut(&name).map(Arc::make_mut);
         }

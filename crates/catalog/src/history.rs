@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::{HashMap, OrdMap, Vector};
 use serde::de::DeserializeOwned;
@@ -19,14 +19,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
-use crate::{
-    Change, Definition, MaskMerge, Projection, ProjectionChange, Replacement, Revision, SchemaChange,
-    Snapshot, Stored, Swap, Table, tombstones_owner,
-};
+use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 16;
-/// Later formats have only added kinds of entry, fields at the end of a checkpoint and its compression, so this one is still read.
+const FORMAT: u32 = 15;
+/// Later formats have only added kinds of entry, and fields at the end of a checkpoint, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
 #[derive(Serialize, Deserialize)]
@@ -233,9 +230,6 @@ impl Makers {
             Change::CreateView { name, .. } if !before.views.contains_key(name) => {
                 self.views.insert(name.clone(), *nonce);
             }
-            Change::Schema(SchemaChange::RenameView { from, to }) => {
-                self.views.retain(|it, _| it != from && it != to)
-            }
             Change::CreateView { name, .. } | Change::DropView { name } => _ = self.views.remove(name),
             _ => {}
         }
@@ -369,7 +363,7 @@ impl History {
         let message = format!(
             "load {load_id} went into {table}, which is now {now}; it was not loaded again; {advice}"
         );
-        Err(Error::user(Code::TableChanged, message))
+        Err(Error::user("table_changed", message))
     }
 
     /// An undo frees a load's id, and a renaming or a drop takes it away from the table's name. A slow attempt at that very
@@ -380,13 +374,13 @@ impl History {
             let message = format!(
                 "load {load_id} went into {table}, which has since been dropped or renamed; it was not loaded again"
             );
-            return Err(Error::user(Code::TableChanged, message));
+            return Err(Error::user("table_changed", message));
         }
         let undoes =
             |it: &Revision| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
         if self.after(since).filter_map(|version| version.revision.as_deref()).any(undoes) {
             let message = format!("load {load_id} was undone while this attempt at it was under way");
-            return Err(Error::user(Code::LoadUndone, message));
+            return Err(Error::user("load_undone", message));
         }
         Ok(())
     }
@@ -463,22 +457,19 @@ impl History {
         };
         for (version, bytes) in &tail.entries {
             if *version == history.latest().version + 1 {
-                history.push(decode(bytes)?, format_of(bytes));
+                history.push(decode(bytes)?);
             }
         }
         history.forget_before(tail.oldest);
         Ok(history)
     }
 
-    fn push(&mut self, entry: Entry, format: u32) {
+    fn push(&mut self, entry: Entry) {
         let entry = Entry { change: entry.change.updated(), ..entry };
         let before = self.latest().clone();
         self.makers.note(&entry, &before);
         let mut snapshot = Snapshot::clone(&before);
         snapshot.apply(&entry.change);
-        if format < 16 {
-            snapshot.unmarked_until = snapshot.version;
-        }
         let Snapshot { version, tables, .. } = &snapshot;
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
             self.lasting.lineage.0.push((*version, entry.nonce));
@@ -487,14 +478,8 @@ impl History {
             Change::Found { cluster, secret, .. } => {
                 (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
             }
-            Change::DropTable { .. }
-            | Change::ReplaceTable(_)
-            | Change::Schema(SchemaChange::Drop { .. }) => {
-                let dropped = before
-                    .tables
-                    .values()
-                    .filter(|old| tables.get(&old.name).is_none_or(|new| new.id != old.id));
-                let segments = dropped.flat_map(|table| table.segments.files());
+            Change::DropTable { name } => {
+                let segments = before.tables.get(name).into_iter().flat_map(|table| table.segments.iter());
                 self.departed.extend(segments.map(|stored| (stored.info.id, before.version)));
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
@@ -515,23 +500,14 @@ impl History {
         {
             self.lasting.remember(table.id, *version, table.definition());
         }
-        if let Change::Alter(alteration) = &entry.change
-            && alteration.table.schema != alteration.becomes.schema
-        {
-            self.lasting.remember(alteration.table_id, *version, alteration.table.clone());
-        }
-        if tables.len() < before.tables.len()
-            || matches!(entry.change, Change::Publish(_) | Change::Correct { .. } | Change::ReplaceTable(_))
-        {
+        if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
             // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
             let stays = |id| id > *version || tables.values().any(|table| table.id == id);
             self.lasting.retain_former(|id, _| stays(id));
             self.lasting.retain_receipts(|id, _| stays(id));
         }
-        self.departed.extend(left_with_tombstones(&before, &snapshot).map(|id| (id, before.version)));
         let swap = Swap::in_change(&entry.change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));
-        self.departed.extend(left_by_masks(&before, &snapshot, &entry.change).map(|id| (id, before.version)));
         self.departed
             .extend(left_projections(&before, &snapshot, &entry.change).map(|id| (id, before.version)));
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
@@ -552,21 +528,12 @@ impl History {
         let version = self.latest().version + 1;
         let publication = match change {
             Change::Load { table, load_id, segments, provenance, .. } => {
-                let rows = segments.iter().map(|placed| placed.info.stored_rows).sum();
+                let rows = segments.iter().map(|placed| placed.info.rows).sum();
                 return Some((
                     &table.name,
                     load_id.as_ref()?,
                     Receipt { rows, version, digest: provenance.digest },
                 ));
-            }
-            Change::ReplaceTable(it) => {
-                let rows = it.segments.iter().map(|placed| placed.info.stored_rows).sum();
-                return Some((&it.table.name, it.load_id.as_ref()?, Receipt { rows, version, digest: 0 }));
-            }
-            Change::Write(write) if let Some(publication) = &write.publication => publication,
-            Change::Write(write) => {
-                let receipt = Receipt { rows: write.receipt_rows, version, digest: write.provenance.digest };
-                return Some((&write.table.name, write.id.as_ref()?, receipt));
             }
             Change::Publish(publication) => publication,
             Change::Correct { correction, .. } => correction.publication.as_ref()?,
@@ -612,37 +579,6 @@ impl History {
     }
 }
 
-/// The files of the tombstones that a change has dropped.
-fn left_with_tombstones<'a>(before: &'a Snapshot, after: &'a Snapshot) -> impl Iterator<Item = SegmentId> {
-    let tables = (after.tables.len() < before.tables.len()).then(|| before.tables.values());
-    let is_dropped = |table: &&Arc<Table>| {
-        tombstones_owner(&table.name).is_some() && after.tables.values().all(|it| it.id != table.id)
-    };
-    let dropped = tables.into_iter().flatten().filter(is_dropped);
-    dropped.flat_map(|table| table.segments.files()).map(|stored| stored.info.id)
-}
-
-/// The segments that a write has emptied, and the mask files that no segment lists any more.
-fn left_by_masks<'a>(
-    before: &'a Snapshot,
-    after: &'a Snapshot,
-    change: &'a Change,
-) -> impl Iterator<Item = SegmentId> + 'a {
-    let (table_id, masks, dropped) = match change {
-        Change::Write(write) => (Some(write.table_id), &write.masks[..], &write.dropped[..]),
-        Change::Replace(Replacement { table_id, .. }) | Change::MergeMasks(MaskMerge { table_id, .. }) => {
-            (Some(*table_id), &[][..], &[][..])
-        }
-        Change::Correct { correction, .. } => (Some(correction.table_id), &[][..], &[][..]),
-        _ => (None, &[][..], &[][..]),
-    };
-    let table = before.tables.values().filter(move |table| Some(table.id) == table_id);
-    let files = table.flat_map(|table| table.segments.mask_files()).map(|file| file.info.id);
-    let masked = masks.iter().flat_map(|mask| &mask.segments).map(|(id, _)| *id);
-    let touched = files.chain(masked).chain(dropped.iter().copied());
-    touched.filter(|&id| after.segment(id).is_none() && before.segment(id).is_some())
-}
-
 /// The segments that a change has taken from projections, other than by compaction.
 fn left_projections<'a>(
     before: &'a Snapshot,
@@ -655,7 +591,6 @@ fn left_projections<'a>(
         Change::Correct { correction, .. } => {
             correction.deletions.iter().flat_map(|it| &it.removed).collect()
         }
-        Change::Write(write) => write.deletions.iter().flat_map(|it| &it.removed).collect(),
         _ => Vec::new(),
     };
     let is_emptied = |old: &&Arc<Projection>| {
@@ -681,77 +616,27 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
-    let Snapshot { replicas, stashed_history, access, .. } = snapshot;
-    compressed(&(
-        snapshot,
-        lasting,
-        replicas,
-        stashed_history,
-        snapshot.saved_masks(),
-        &access.writers,
-        snapshot.saved_zones(),
-        &access.schemas,
-        snapshot.unmarked_until,
-    ))
-}
-
-/// A record whose value is in a zstd frame, as a checkpoint's is from format 16. Neighbouring segments have like statistics.
-fn compressed(value: &impl Serialize) -> Result<Vec<u8>> {
-    let plain = postcard::to_stdvec(value).map_err(Error::bug)?;
-    let frame = zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL)?;
-    let length = plain.len();
-    drop(plain);
-    encode(&(length, serde_bytes::Bytes::new(&frame)))
-}
-
-fn decompressed(mut body: &[u8]) -> Result<Vec<u8>> {
-    let length = take(&mut body)?;
-    Ok(zstd::bulk::decompress(postcard::from_bytes(body).map_err(Error::bug)?, length)?)
+    encode(&(snapshot, lasting, &snapshot.replicas, &snapshot.stashed_history))
 }
 
 fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
-    let (body, format) = (verified(record)?, format_of(record));
-    let plain = (format >= 16).then(|| decompressed(body)).transpose()?;
-    let mut rest = plain.as_deref().unwrap_or(body);
-    let (mut snapshot, lasting): (Snapshot, _) = take(&mut rest)?;
-    if format >= 15 {
-        (snapshot.replicas, snapshot.stashed_history) = take(&mut rest)?;
+    if record.first_chunk().is_some_and(|format| u32::from_le_bytes(*format) < 15) {
+        return decode(record);
     }
-    if format >= 16 {
-        snapshot.restore_masks(take(&mut rest)?)?;
-        Arc::make_mut(&mut snapshot.access).writers = take(&mut rest)?;
-        snapshot.restore_zones(take(&mut rest)?);
-        Arc::make_mut(&mut snapshot.access).schemas = take(&mut rest)?;
-        if !rest.is_empty() {
-            snapshot.unmarked_until = take(&mut rest)?;
-        }
-    } else {
-        snapshot.unmarked_until = snapshot.version;
-    }
-    Ok((snapshot, lasting))
-}
-
-fn format_of(record: &[u8]) -> u32 {
-    record.first_chunk().map_or(0, |it| u32::from_le_bytes(*it))
-}
-
-/// Decodes the next value of a record, and leaves the rest.
-fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
-    let (value, after) = postcard::take_from_bytes(rest).map_err(Error::bug)?;
-    *rest = after;
-    Ok(value)
+    let (snapshot, lasting, replicas, stashed_history) = decode(record)?;
+    Ok((Snapshot { replicas, stashed_history, ..snapshot }, lasting))
 }
 
 /// The record's value, still encoded.
 pub(crate) fn verified(record: &[u8]) -> Result<&[u8]> {
-    let corrupt = || Error::transient(Code::CorruptCatalog, "a record of the catalog is damaged");
+    let corrupt = || Error::transient("corrupt_catalog", "a record of the catalog is damaged");
     let (format, rest) = record.split_first_chunk().ok_or_else(corrupt)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(corrupt)?;
     match u32::from_le_bytes(*format) {
         OLDEST_FORMAT..=FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => Ok(body),
         OLDEST_FORMAT..=FORMAT => Err(corrupt()),
         other => Err(Error::user(
-            Code::FormatMismatch,
+            "format_mismatch",
             format!(
                 "the catalog is in format {other} and this Ballpark reads {FORMAT}; run the release that wrote it"
             ),

@@ -3,13 +3,13 @@
 //! A long load goes part by part into a *staging table*, which is copied, repaired and compacted like any other. So an
 //! interruption costs one part. A [`Publication`] then moves all its segments to the real table at once.
 //!
-//! A [`Correction`] swaps segments for others that were built without some rows, or with other values. The segments that stay keep
-//! their masks.
+//! A [`Correction`] swaps segments for others that were built without some rows, or with other values. No segment is ever
+//! partly deleted, so whatever is known of a segment stays true.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -47,7 +47,7 @@ pub const MOST_NAME_BYTES: usize = 4096;
 pub fn require_table_name(name: &str) -> Result<()> {
     if is_staging(name) || ["", ".", ".."].contains(&name) || name.len() > MOST_NAME_BYTES {
         let rule = "of at most 4,096 bytes that is not `.` or `..`, and does not end in `(loading ...)`";
-        return Err(Error::user(Code::BadSchema, format!("a table needs a name {rule}")));
+        return Err(Error::user("bad_schema", format!("a table needs a name {rule}")));
     }
     Ok(())
 }
@@ -68,15 +68,13 @@ pub struct Publication {
     pub digest: u128,
     /// What the receipt has in its place. It also tells apart loads that replace different rows.
     pub identity: u128,
-    /// These five are as for a [`Load`](crate::Change::Load).
+    /// These four are as for a [`Load`](crate::Change::Load).
     pub table: Definition,
     pub table_id: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
     #[serde(skip)]
     pub files_seen: Option<u64>,
-    #[serde(skip)]
-    pub keys_checked_at: Option<u64>,
     /// Who has just said that they keep each of its segments. Only the rules need it, so the log does without.
     #[serde(skip)]
     pub confirmed: HashMap<SegmentId, Vec<Holder>>,
@@ -117,7 +115,6 @@ pub struct Revision {
     pub forgotten_files: Vec<String>,
     pub files: OrdMap<String, String>,
     pub undone_load: Option<String>,
-    pub drops_tombstones: bool,
     /// As in [`Change::Correct`].
     pub rewrite: Option<Vec<u8>>,
 }
@@ -147,23 +144,6 @@ impl Revision {
                 Some(Self { load_id: load_id.clone(), loaded, files: provenance.files.clone(), ..of(table)? })
             }
             Change::Publish(publication) => published(publication),
-            Change::Alter(alteration) => of(&alteration.becomes),
-            Change::Write(write) => {
-                let mut load = match &write.publication {
-                    Some(publication) => published(publication)?,
-                    None => Self {
-                        load_id: write.id.clone(),
-                        files: write.provenance.files.clone(),
-                        ..of(&write.table)?
-                    },
-                };
-                let brought = write.added.iter().filter(|_| write.rewrite.is_none());
-                load.loaded.extend(brought.map(|placed| placed.info.id));
-                let rewrite = write.rewrite.clone().or_else(|| write.deletes().then(Vec::new));
-                let (forgotten_files, drops_tombstones) =
-                    (write.forgotten_files.clone(), write.drops_tombstones);
-                Some(Self { forgotten_files, drops_tombstones, rewrite, ..load })
-            }
             Change::Correct { correction, remembered_files, rewrite, .. } => {
                 let load = match &correction.publication {
                     Some(publication) => published(publication)?,
@@ -190,14 +170,14 @@ pub struct Swap {
 impl Swap {
     pub(crate) fn in_change(change: &Change) -> Option<Self> {
         let (table_id, removed, added, has_same_rows) = match change {
-            Change::Replace(it) => (it.table_id, it.removed_ids(), &it.added, true),
+            Change::Replace { table_id, removed, added, .. } => (*table_id, removed, added, true),
             Change::Correct { correction, added, .. } => {
-                (correction.table_id, correction.removed.clone(), added, false)
+                (correction.table_id, &correction.removed, added, false)
             }
             _ => return None,
         };
         let added = added.iter().map(|placed| placed.info.id).collect();
-        Some(Self { table_id, removed, added, has_same_rows })
+        Some(Self { table_id, removed: removed.clone(), added, has_same_rows })
     }
 }
 
@@ -217,7 +197,7 @@ impl Provenance {
     pub(crate) fn must_be_new_to(&self, table: Option<&Arc<Table>>) -> Result<()> {
         match self.files.keys().find(|file| table.is_some_and(|it| it.provenance.files.contains_key(*file))) {
             Some(file) => {
-                Err(Error::user(Code::RepeatedFile, format!("another command has just loaded {file}")))
+                Err(Error::user("repeated_file", format!("another command has just loaded {file}")))
             }
             None => Ok(()),
         }
@@ -232,20 +212,19 @@ impl Publication {
         if staged.provenance.digest != self.digest
             || (Definition { name: self.table.name.clone(), ..staged.definition() }) != self.table
         {
-            return Err(Error::user(Code::TableChanged, "the table changed during the load; run it again"));
+            return Err(Error::user("table_changed", "the table changed during the load; run it again"));
         }
         if self.new_files_only && forgotten_files.is_empty() {
             staged.provenance.must_be_new_to(now.tables.get(&self.table.name))?;
         }
         same_files(now, &self.table.name, self.files_seen)?;
-        now.require_keys_checked(&self.table, self.keys_checked_at)?;
         let hosts = |stored: &Stored| {
             let confirmed = self.confirmed.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
             count_hosts(now.standing(confirmed).filter(|worker| stored.holders.contains(&worker.name)))
         };
         if staged.segments.iter().any(|stored| hosts(stored) < now.hosts_needed()) {
             return Err(Error::transient(
-                Code::Conflict,
+                "conflict",
                 "some of its rows have been moved since their copies were confirmed",
             ));
         }
@@ -272,13 +251,13 @@ impl Correction {
 
     pub(crate) fn check(&self, history: &History) -> Result<()> {
         let now = history.latest();
-        let dropped = || Error::user(Code::TableChanged, "the table was dropped meanwhile");
+        let dropped = || Error::user("table_changed", "the table was dropped meanwhile");
         let table = now.tables.values().find(|table| table.id == self.table_id).ok_or_else(dropped)?;
         let removed: HashSet<_> = self.removed.iter().collect();
         let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
         let has_lapsed = self.retention.is_some() && self.retention != table.retention;
         if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed {
-            return Err(Error::transient(Code::Conflict, format!("{} was changed meanwhile", table.name)));
+            return Err(Error::transient("conflict", format!("{} was changed meanwhile", table.name)));
         }
         let types =
             |of: &Definition| of.schema.fields().iter().map(|it| it.data_type().clone()).collect::<Vec<_>>();
@@ -300,7 +279,7 @@ impl Snapshot {
             (false, false) => return Ok(()),
             (is_table, _) => ["view", "table"][usize::from(is_table)],
         };
-        Err(Error::user(Code::TableExists, format!("{kind} {name} already exists")))
+        Err(Error::user("table_exists", format!("{kind} {name} already exists")))
     }
 
     pub(crate) fn publish(&mut self, publication: &Publication) {

@@ -4,19 +4,14 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use arrow_schema::{Field, SchemaRef};
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{
-    ColumnStats, DistinctSketch, SegmentId, SegmentInfo, SegmentVersion, of_unmarked_table,
-};
+use arrow_schema::SchemaRef;
+use ballpark_error::{Error, Result};
+use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{
-    Access, Definition, Holder, MaskFiles, Projection, Provenance, Replicas, SearchPath, Segments, View,
-    Viewpoint,
-};
+use crate::{Access, Definition, Holder, Projection, Provenance, Replicas, Segments, View, Viewpoint};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -41,15 +36,9 @@ pub struct Snapshot {
     /// Files of the query history that stopped coordinators could not load, by id. They are stored like `replicas`.
     #[serde(skip)]
     pub stashed_history: OrdMap<u128, Arc<[u8]>>,
-    /// The last version that was written by a release which did not mark columns of instants. It is stored like `replicas`.
-    #[serde(skip)]
-    pub unmarked_until: u64,
     /// Present while a user's statement is planned on it.
     #[serde(skip)]
     pub viewpoint: Option<Viewpoint>,
-    /// That of the user whose statement is planned on it.
-    #[serde(skip)]
-    pub search_path: Arc<SearchPath>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,7 +66,6 @@ pub struct Stored {
     pub info: SegmentInfo,
     /// The names of the workers that have it on disk.
     pub holders: Vec<String>,
-    pub mask: MaskFiles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,9 +73,6 @@ pub struct Worker {
     pub name: String,
     /// The machine. Copies on one host count as one.
     pub host: String,
-    /// Hosts that may fail together share one. Earlier formats lack it: see [`with_zone`](crate::with_zone).
-    #[serde(skip)]
-    pub zone: Option<String>,
     pub address: String,
     pub disk: String,
     /// The version at which it last started. Set by the catalog.
@@ -102,14 +87,13 @@ impl Snapshot {
 
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
         self.tables.get(name).ok_or_else(|| {
-            let bare = |name: &str| self.access.schemas.split(name).1.to_lowercase();
-            let likeness = |known: &str| strsim::jaro_winkler(&bare(known), &bare(name));
+            let likeness = |known: &str| strsim::jaro_winkler(&known.to_lowercase(), &name.to_lowercase());
             let alike = self.tables.keys().filter(|known| likeness(known) > 0.8 && self.may_mention(known));
             let advice = match alike.max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
-                Some(known) => format!("did you mean {}?", self.shown_name(known)),
+                Some(known) => format!("did you mean {known}?"),
                 None => "SHOW TABLES lists the tables".into(),
             };
-            Error::user(Code::UnknownTable, format!("there is no table {}; {advice}", self.shown_name(name)))
+            Error::user("unknown_table", format!("there is no table {name}; {advice}"))
         })
     }
 
@@ -133,20 +117,18 @@ impl Snapshot {
         self.tables.get(name).or_else(|| self.stored_tables().find(|table| table.name == name))
     }
 
-    /// Every file that the workers must keep, mask files too.
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.stored_tables().flat_map(|table| table.segments.files())
+        self.stored_tables().flat_map(|table| table.segments.iter())
     }
 
-    /// A segment or a mask file.
     pub fn segment(&self, id: SegmentId) -> Option<&Arc<Stored>> {
-        self.stored_tables().find_map(|table| table.segments.file(id))
+        self.stored_tables().find_map(|table| table.segments.get(id))
     }
 
     /// Where the partition's copies belong while only the `available` workers can take them: at most
-    /// `copies` workers, on distinct hosts and spread over the zones that are available, best first.
+    /// `copies` workers, on distinct hosts, best first.
     pub fn homes_among(&self, partition: u32, available: impl Fn(&Worker) -> bool) -> Vec<&Worker> {
-        self.placement.homes_among(partition, self.copies as usize, &self.workers, available)
+        self.one_on_each_host(partition, available).take(self.copies as usize).collect()
     }
 
     /// The partition's homes, and then those that would stand in for them.
@@ -156,7 +138,7 @@ impl Snapshot {
         available: impl Fn(&Worker) -> bool,
     ) -> impl Iterator<Item = &Worker> {
         let mut hosts = HashSet::new();
-        let ranking = self.placement.ranking(partition, self.copies as usize, &self.workers);
+        let ranking = self.placement.ranking(partition, &self.workers);
         ranking.filter(move |worker| available(worker) && hosts.insert(&worker.host))
     }
 
@@ -166,11 +148,6 @@ impl Snapshot {
         let first = self.workers.values().next().map(|worker| &worker.host);
         let several = self.workers.values().any(|worker| Some(&worker.host) != first);
         if several && self.copies > 1 { 2 } else { 1 }
-    }
-
-    /// A column of one of the tables, marked as in doubt if it may hold instants without saying so.
-    pub fn as_marked(&self, table: &Table, column: &Field) -> Field {
-        if (1..=self.unmarked_until).contains(&table.id) { of_unmarked_table(column) } else { column.clone() }
     }
 
     /// The workers that still have the disks to which these copies were written.
@@ -238,31 +215,12 @@ impl Table {
         Definition { name, schema, shard_key: self.shard_key, time_column: self.time_column }
     }
 
-    /// Its live rows.
     pub fn rows(&self) -> u64 {
         self.segments.rows()
     }
 }
 
 impl Stored {
-    /// With no deleted rows.
-    pub fn new(info: SegmentInfo, holders: Vec<String>) -> Self {
-        Self { info, holders, mask: MaskFiles::default() }
-    }
-
-    pub fn version(&self) -> SegmentVersion {
-        SegmentVersion { id: self.info.id, deleted: self.mask.deleted() }
-    }
-
-    pub fn live_rows(&self) -> u64 {
-        self.info.stored_rows - self.mask.deleted().rows
-    }
-
-    /// All that reading it takes: its own file, and its mask files.
-    pub fn files(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Self>> {
-        std::iter::once(self).chain(self.mask.files().iter().map(|(file, _)| file))
-    }
-
     pub fn has_holders_of(&self, other: &Self) -> bool {
         self.holders.len() == other.holders.len()
             && self.holders.iter().all(|name| other.holders.contains(name))

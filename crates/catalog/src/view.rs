@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -154,7 +154,7 @@ impl View {
     pub fn require_changeable(&self, name: &str, who: Option<&str>) -> Result<()> {
         match who {
             Some(who) if self.author() != Some(who) => Err(Error::user(
-                Code::Forbidden,
+                "forbidden",
                 format!("{who} may not replace or drop {name}: that takes its author, or the admin role"),
             )),
             _ => Ok(()),
@@ -207,11 +207,10 @@ impl Author {
 impl Snapshot {
     /// The next view that must be pinned before this change may land.
     pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
-        use Change::{Access, Alter, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
+        use Change::{Access, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
         let may_matter = matches!(
             change,
             Access(_)
-                | Alter(_)
                 | Correct { .. }
                 | CreateTable(_)
                 | CreateView { .. }
@@ -219,8 +218,6 @@ impl Snapshot {
                 | DropView { .. }
                 | Load { .. }
                 | Publish(_)
-                | Change::ReplaceTable(_)
-                | Change::Schema(_)
         );
         let mut views = may_matter.then(|| self.views.iter())?;
         let (name, view) =

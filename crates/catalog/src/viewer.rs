@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
-use crate::{Access, PUBLIC, Snapshot, personal_schema_of};
+use crate::{Access, PUBLIC, Snapshot};
 
 /// Somebody to whom grants apply.
 pub trait Viewer: Debug + Send + Sync {
@@ -51,15 +51,11 @@ impl Snapshot {
         self.require_read(name).is_ok()
     }
 
-    /// A name that the catalog has never heard of is let through, to be found missing. One in a personal schema is not,
-    /// since the difference would tell which tables another user has.
+    /// A name that the catalog has never heard of is let through, to be found missing.
     pub fn require_read(&self, name: &str) -> Result<()> {
         let Some(Viewpoint { viewer, latest }) = &self.viewpoint else { return Ok(()) };
         let table = self.tables.get(name);
-        if self.has_relation(name)
-            || latest.access.readers.contains_key(name)
-            || personal_schema_of(name).is_some()
-        {
+        if table.is_some() || self.views.contains_key(name) || latest.access.readers.contains_key(name) {
             viewer.require_read(&latest.access, name)?;
         }
         // It may have been renamed since, and closed under its new name.
@@ -73,10 +69,7 @@ impl Snapshot {
         };
         let mut names = latest.access.readers.keys().filter(|name| !is_anothers(name));
         if names.any(|name| viewer.require_read(&latest.access, name).is_err()) {
-            return Err(Error::user(
-                Code::Forbidden,
-                format!("{name} has been dropped; send the query afresh"),
-            ));
+            return Err(Error::user("forbidden", format!("{name} has been dropped; send the query afresh")));
         }
         Ok(())
     }
@@ -93,7 +86,7 @@ impl Snapshot {
                 if self.version < latest.version && self.views.get(name) != latest.views.get(name) =>
             {
                 let message = format!("the view {name} has been replaced or dropped; send the query afresh");
-                Err(Error::user(Code::Forbidden, message))
+                Err(Error::user("forbidden", message))
             }
             _ => Ok(()),
         }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -36,7 +36,7 @@ impl Cancellation {
     pub(crate) fn begin_commit(&self) -> Result<()> {
         let mut is_committing = self.is_committing.lock();
         if self.is_cancelled() {
-            return Err(Error::user(Code::Cancelled, "the statement was cancelled, and changed nothing"));
+            return Err(Error::user("cancelled", "the statement was cancelled, and changed nothing"));
         }
         *is_committing = true;
         Ok(())

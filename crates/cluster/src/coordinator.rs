@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Catalog, Settings, Signer};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
 use tokio::net::TcpListener;
@@ -20,11 +20,11 @@ use tokio_util::sync::CancellationToken;
 use crate::access::history::{self, History};
 use crate::clock::KeptClock;
 use crate::copies::Whereabouts;
-use crate::{access, amend, exact, load, membership, projection, query, reachability, upkeep, witness};
+use crate::{access, exact, load, membership, projection, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying. It is well within a lapse.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
-/// For each segment, so that checkpoints take about a megabyte a second.
+/// For each segment, so that checkpoints take about a megabyte a second. etcd keeps old ones for some minutes.
 const CHECKPOINT_PAUSE: Duration = Duration::from_micros(1500);
 
 pub struct CoordinatorOptions {
@@ -60,7 +60,6 @@ pub struct Coordinator {
     pub dir: PathBuf,
     pub catalog: Catalog,
     pub peers: Peers,
-    pub temporary_schemas: access::TemporarySchemas,
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
     pub(crate) history: Duration,
     pub(crate) allow_one_host: bool,
@@ -74,9 +73,7 @@ pub struct Coordinator {
     /// Cancelled once the catalog has caught up with the workers.
     catching_up: CancellationToken,
     pub(crate) loads: load::Loads,
-    pub(crate) turns: Arc<amend::Turns>,
     pub(crate) whereabouts: Whereabouts,
-    pub(crate) known_changes: crate::stored::KnownChanges,
     pub(crate) upkeep: upkeep::Upkeep,
     pub(crate) projections: projection::Projections,
     pub(crate) queries: query::Queries,
@@ -112,11 +109,10 @@ impl Coordinator {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
-            queries: query::Queries::new(&peers, *query_memory, *share_reads, *layout),
+            queries: query::Queries::new(&peers, *query_memory, *share_reads),
             peers,
             history: *history,
             allow_one_host: *allow_one_host,
-            temporary_schemas: access::TemporarySchemas::default(),
             allowances: access::Allowances::default(),
             arrivals: membership::Arrivals::default(),
             clock: KeptClock::open(dir),
@@ -126,9 +122,7 @@ impl Coordinator {
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
             loads: load::Loads::new(allowed_sources.clone(), load::Spooler::new(dir, address)),
-            turns: Arc::default(),
             whereabouts: Whereabouts::default(),
-            known_changes: crate::stored::KnownChanges::default(),
             projections: projection::Projections::new(*layout),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
@@ -144,23 +138,18 @@ impl Coordinator {
         credentials: &Credentials,
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let meter = crate::usage::Meter::new(&self.dir);
-        let mut router = meter.routes(Router::new());
+        let mut router = Router::new();
         router = membership::routes(router, self);
         router = witness::coordinator_routes(router, self);
         router = load::coordinator_routes(router, self);
-        router = amend::coordinator_routes(router, &self.turns);
         router = reachability::routes(router, self);
         router = upkeep::routes(router, self);
         router = projection::routes(router, self);
-        router = crate::stored::coordinator_routes(router, self);
         router = query::coordinator_routes(router, self);
         router = history::routes(router, self);
-        router = access::temporary::routes(router);
         let ended = tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             failed = self.work() => failed,
-            () = meter.keep_sampling() => Ok(()),
         };
         if let Err(error) = self.history_log.write() {
             tracing::warn!(%error, "the last of the history of queries is lost");
@@ -188,7 +177,6 @@ impl Coordinator {
             () = self.repeat_cancels() => Ok(()),
             () = self.study_demand() => Ok(()),
             () = self.keep_history() => Ok(()),
-            () = self.temporary_schemas.sweep(&self.name, &self.catalog, &self.peers) => Ok(()),
             () = self.compare_backlogs() => Ok(()),
             failed = self.keep_up_apart() => failed,
         }
@@ -247,11 +235,11 @@ impl Coordinator {
 
 /// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
 pub(crate) async fn patiently<T, A: Future<Output = Result<T>>>(attempt: impl Fn() -> A) -> Result<T> {
-    const WORTH_WAITING: [Code; 3] = [Code::CatalogUnavailable, Code::CatalogFull, Code::OutcomeUnknown];
+    const WORTH_WAITING: [&str; 3] = ["catalog_unavailable", "catalog_full", "outcome_unknown"];
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(500));
     loop {
         match attempt().await {
-            Err(error) if WORTH_WAITING.contains(&error.code) => {
+            Err(error) if WORTH_WAITING.contains(&error.code.as_str()) => {
                 tracing::warn!(%error, "waiting for the catalog");
                 sleep(backoff.next_pause()).await;
             }

@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ballpark_catalog::{LocatedSegment, Snapshot, Stored};
+use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
 pub use ballpark_exact::{
-    Asker, ExactLimits, Hosted, Lanes, Progress, Room, execute_here, routes, run, trusted_rules,
+    Asker, ExactLimits, Hosted, Lanes, Progress, Room, TOO_LARGE_TO_SPILL, execute_here, routes, run,
+    trusted_rules,
 };
-use ballpark_exact::{Cluster, Holder, JoinedColumns, Sink};
+use ballpark_exact::{Cluster, Holder, Sink};
 use ballpark_scheduler::pool::Priority;
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 
 use crate::copies::Find;
-use crate::task::widen_one;
-use crate::{Coordinator, WorkerNode};
+use crate::{Coordinator, Located, WorkerNode};
 
 #[async_trait]
 impl Cluster for Coordinator {
@@ -71,24 +71,16 @@ impl Holder for WorkerNode {
         self.spooler.clone()
     }
 
-    async fn open_segment(self: Arc<Self>, segment: LocatedSegment) -> Result<Arc<Segment>> {
-        self.segment(&segment).await
-    }
-
-    async fn widen(
-        self: Arc<Self>,
-        segment: Arc<Segment>,
-        joined: Arc<JoinedColumns>,
-    ) -> Result<Arc<Segment>> {
-        widen_one(&self, segment, &joined).await
+    async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>> {
+        self.segment(&Located { id, holders }).await
     }
 
     async fn check_segment(self: Arc<Self>, id: SegmentId) {
         self.distrust(&[id]).await;
     }
 
-    fn forget_indexes(&self) -> bool {
-        self.tasks.forget_indexes()
+    fn forget_indexes(&self) {
+        self.tasks.forget_indexes();
     }
 
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes> {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
 use ballpark_transport::{Backoff, Request, Router};
 use parking_lot::Mutex;
@@ -27,7 +27,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
-    #[serde(with = "ballpark_catalog::with_zone")]
     pub worker: Worker,
     /// The cluster that the disk belongs to, unless it is new.
     pub cluster: Option<u128>,
@@ -102,7 +101,7 @@ impl Coordinator {
         let change = if let Some(address) = self.catalog.latest().await?.coordinators.get(node) {
             if self.is_following(node, address).await {
                 return Err(Error::user(
-                    Code::BadRequest,
+                    "bad_request",
                     format!("{node} is running; stop it, and then retire it"),
                 ));
             }
@@ -117,11 +116,6 @@ impl Coordinator {
     pub async fn grow(&self, partitions: u32) -> Result<()> {
         self.define(Change::Grow { partitions }).await
     }
-
-    /// Loads make so many copies from now on, and repair brings the older segments to that.
-    pub async fn set_copies(&self, copies: u32) -> Result<()> {
-        self.define(Change::SetCopies { copies }).await
-    }
 }
 
 impl WorkerNode {
@@ -129,7 +123,6 @@ impl WorkerNode {
         let worker = Worker {
             name: self.name.clone(),
             host: self.host.clone(),
-            zone: self.zone.clone(),
             address: self.address.clone(),
             disk: self.store.disk().into(),
             joined: 0,
@@ -151,7 +144,7 @@ impl WorkerNode {
             }
             tokio::time::sleep(backoff.next_pause()).await;
         }
-        Err(Error::user(Code::BadSettings, "a worker needs the address of a coordinator"))
+        Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
     }
 
     fn remember_cluster(&self, cluster: u128) -> Result<()> {

@@ -10,17 +10,13 @@
 //! | nothing, in one case or more | wait | move |
 //! | that none of them does | wait | wait |
 //!
-//! A worker that comes back is heard by one coordinator before the others, and a very slow one by each now and then. So while
-//! most workers are in reach, one counts only once another coordinator has been ahead with it for a few seconds.
-//!
 //! Only work that cannot go on here is told to move, by the transient error `cut_off`. The only coordinator of a
 //! cluster never says it.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -48,7 +44,7 @@ pub(crate) enum Verdict {
     #[default]
     Stay,
     Move,
-    /// And it reaches too few hosts for any load, or too little of the cluster to commit one.
+    /// And it reaches too few hosts for any load.
     Isolated,
 }
 
@@ -64,8 +60,6 @@ struct Survey {
     verdict: Verdict,
     ended: Option<Instant>,
     outage_confirmed: Option<Instant>,
-    /// Since when another coordinator has been known to reach each worker that is silent here.
-    reached_by_others: HashMap<String, Instant>,
 }
 
 /// Which of these addresses answer you?
@@ -103,7 +97,7 @@ impl Coordinator {
     pub(crate) fn cut_off(&self, advice: &str) -> Error {
         let message =
             format!("{} is cut off from workers that another coordinator may reach; {advice}", self.name);
-        Error::transient(Code::CutOff, message)
+        Error::transient("cut_off", message)
     }
 
     /// By a survey that has only just ended.
@@ -114,7 +108,7 @@ impl Coordinator {
     pub(crate) async fn verdict(&self) -> Verdict {
         let mut survey = self.reachability.survey.lock().await;
         if survey.ended.is_none_or(|ended| ended.elapsed() > FRESH_FOR) {
-            survey.verdict = self.survey(&mut survey).await;
+            survey.verdict = self.survey(&mut survey.outage_confirmed).await;
             survey.ended = Some(Instant::now());
             *self.reachability.found_isolated.lock() =
                 survey.ended.filter(|_| survey.verdict == Verdict::Isolated);
@@ -122,7 +116,7 @@ impl Coordinator {
         survey.verdict
     }
 
-    async fn survey(&self, Survey { outage_confirmed, reached_by_others, .. }: &mut Survey) -> Verdict {
+    async fn survey(&self, outage_confirmed: &mut Option<Instant>) -> Verdict {
         let (snapshot, others) = (self.catalog.known(), self.others());
         let workers = || snapshot.workers.values().map(|worker| worker.address.clone());
         let silent = workers().filter(|worker| self.peers.is_silent(worker));
@@ -136,20 +130,8 @@ impl Coordinator {
         let (answering, replies, ()) =
             tokio::join!(self.answering(&sample), join_all(others.iter().map(ask)), sleep(REPLY_WITHIN));
 
-        let answering_count = answering.len();
-        let reaches_most = 2 * answering_count > sample.len();
-        let reached =
-            replies.iter().flatten().flatten().filter(|worker| self.peers.is_silent(worker)).collect_vec();
-        reached_by_others.retain(|worker, since| {
-            !self.peers.has_answered_since(worker, *since)
-                && (reached.contains(&worker) || !silent.0.contains(worker))
-        });
-        let since = |worker: &String| *reached_by_others.entry(worker.clone()).or_insert_with(Instant::now);
-        let is_outdone = reached
-            .into_iter()
-            .map(since)
-            .min()
-            .is_some_and(|since| !reaches_most || since.elapsed() > RECONNECTING);
+        let reaches_most = 2 * answering.len() > sample.len();
+        let is_outdone = replies.iter().flatten().flatten().any(|worker| self.peers.is_silent(worker));
         if replies.iter().all(|reply| reply.as_ref().is_some_and(Vec::is_empty)) && !reaches_most {
             *outage_confirmed = Some(Instant::now());
         }
@@ -159,10 +141,7 @@ impl Coordinator {
         }
         let answering = snapshot.workers.values().filter(|worker| answering.contains(&worker.address));
         let hosts = answering.unique_by(|worker| &worker.host).count();
-        // One that is cut off with its whole zone still reaches several hosts.
-        let is_in_a_minority = is_outdone && 2 * answering_count < sample.len()
-            || !reaches_most && self.catalog.standing().unread_for() > ballpark_catalog::LAPSE;
-        if hosts < snapshot.hosts_needed() || is_in_a_minority { Verdict::Isolated } else { Verdict::Move }
+        if hosts < snapshot.hosts_needed() { Verdict::Isolated } else { Verdict::Move }
     }
 
     async fn answering(&self, addresses: &[String]) -> Vec<String> {

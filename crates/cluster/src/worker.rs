@@ -14,16 +14,14 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{amend, clock, copies, exact, load, membership, projection, query, seek, stored, task, witness};
+use crate::{clock, copies, correct, exact, load, membership, projection, query, task, witness};
 
-pub(crate) const CACHE_BYTES: u64 = 4 << 30;
+const CACHE_BYTES: u64 = 4 << 30;
 
 pub struct WorkerOptions {
     pub name: String,
     /// The machine. Copies on one host count as one.
     pub host: String,
-    /// Hosts that may fail together share one.
-    pub zone: Option<String>,
     /// Where other nodes reach this one.
     pub address: String,
     pub dir: PathBuf,
@@ -41,7 +39,6 @@ pub struct WorkerOptions {
 pub struct WorkerNode {
     pub(crate) name: String,
     pub(crate) host: String,
-    pub(crate) zone: Option<String>,
     pub(crate) address: String,
     pub(crate) dir: PathBuf,
     /// The one that its disk belongs to. A new disk has none until it has joined.
@@ -57,9 +54,6 @@ pub struct WorkerNode {
     pub(crate) imports: load::Imports,
     pub(crate) spooler: Arc<load::Spooler>,
     pub(crate) tasks: task::Tasks,
-    pub(crate) stored: stored::StoredEdges,
-    pub(crate) dealing: stored::Dealing,
-    pub(crate) proofs: seek::Proofs,
     pub(crate) exact: exact::Hosted,
 }
 
@@ -68,7 +62,6 @@ impl WorkerNode {
         let WorkerOptions {
             name,
             host,
-            zone,
             address,
             dir,
             cache_dir,
@@ -87,9 +80,6 @@ impl WorkerNode {
             marks: witness::MarksFile::open(&dir),
             clock: clock::KeptClock::open(&dir),
             tasks: task::Tasks::new(&peers, pool, &dir, shuffle_memory),
-            stored: stored::StoredEdges::open(&dir)?,
-            dealing: stored::Dealing::default(),
-            proofs: seek::Proofs::default(),
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
@@ -98,7 +88,6 @@ impl WorkerNode {
             exact: exact::Hosted::new(&dir, threads, exact_limits),
             name,
             host,
-            zone,
             address,
             dir,
         }))
@@ -111,14 +100,11 @@ impl WorkerNode {
         credentials: &Credentials,
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let meter = crate::usage::Meter::new(&self.dir);
-        let mut router = meter.routes(Router::new());
+        let mut router = Router::new();
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
-        router = amend::worker_routes(router, self);
+        router = correct::worker_routes(router, self);
         router = projection::worker_routes(router, self);
-        router = seek::routes(router, self);
-        router = stored::worker_routes(router, self);
         router = witness::routes(router, self);
         router = clock::routes(router, self);
         router = task::routes(router, self);
@@ -126,14 +112,10 @@ impl WorkerNode {
         router = exact::routes(router, self.clone());
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
-            () = meter.keep_sampling() => Ok(()),
             () = self.scrub() => Ok(()),
             () = self.scrub_mirror() => Ok(()),
             () = self.trim_cache() => Ok(()),
             () = self.tasks.tidy() => Ok(()),
-            () = self.builds.tidy() => Ok(()),
-            () = self.tasks.keep_codes_by_row() => Ok(()),
-            () = stored::keep_laid_out(self) => Ok(()),
         }
     }
 }

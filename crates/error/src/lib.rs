@@ -1,16 +1,11 @@
 //! The one error type. An error is the user's, or worth retrying on another copy, or a bug, and its
 //! message says what happened and what to do next. It crosses the network unchanged.
 
-mod code;
-mod internals;
-
 use std::fmt;
 
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use serde::{Deserialize, Serialize};
-
-pub use self::code::Code;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -27,21 +22,22 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     pub kind: Kind,
-    pub code: Code,
+    /// A stable word for programs, such as `unknown_column` or `overflow`.
+    pub code: String,
     pub message: String,
 }
 
 impl Error {
-    pub fn user(code: Code, message: impl fmt::Display) -> Self {
-        Self { kind: Kind::User, code, message: message.to_string() }
+    pub fn user(code: &str, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::User, code: code.into(), message: message.to_string() }
     }
 
-    pub fn transient(code: Code, message: impl fmt::Display) -> Self {
-        Self { kind: Kind::Transient, code, message: message.to_string() }
+    pub fn transient(code: &str, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::Transient, code: code.into(), message: message.to_string() }
     }
 
     pub fn bug(message: impl fmt::Display) -> Self {
-        Self { kind: Kind::Bug, code: Code::Internal, message: message.to_string() }
+        Self { kind: Kind::Bug, code: "internal".into(), message: message.to_string() }
     }
 
     /// `panic` is what `catch_unwind` caught.
@@ -52,7 +48,7 @@ impl Error {
     }
 
     pub fn overflow(what: impl fmt::Display) -> Self {
-        Self::user(Code::Overflow, format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
+        Self::user("overflow", format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
     }
 
     pub fn is_transient(&self) -> bool {
@@ -69,13 +65,13 @@ impl Error {
         match error {
             ArrowError::ExternalError(inner) => Self::from_foreign(inner.as_ref()),
             ArrowError::ArithmeticOverflow(what) => Self::overflow(what),
-            ArrowError::DivideByZero => Self::user(Code::DivisionByZero, "division by zero"),
-            ArrowError::CastError(what) | ArrowError::ParseError(what) => Self::user(Code::BadValue, what),
+            ArrowError::DivideByZero => Self::user("division_by_zero", "division by zero"),
+            ArrowError::CastError(what) | ArrowError::ParseError(what) => Self::user("bad_value", what),
             ArrowError::InvalidArgumentError(what) if what.contains("too large to store") => {
                 Self::overflow(what)
             }
             ArrowError::ComputeError(what) | ArrowError::InvalidArgumentError(what) => {
-                Self::user(Code::BadValue, what)
+                Self::user("bad_value", what)
             }
             ArrowError::IoError(_, inner) => Self::transient(io_code(inner), error),
             _ => Self::bug(error),
@@ -92,7 +88,7 @@ impl Error {
         let DataFusionError::External(text) = inner else { return Self::from_label(inner) };
         [Kind::User, Kind::Transient, Kind::Bug].into_iter().find_map(|kind| {
             let code = context.strip_prefix(&label(kind, ""))?;
-            Some(Self { kind, code: code.parse().ok()?, message: text.to_string() })
+            Some(Self { kind, code: code.into(), message: text.to_string() })
         })
     }
 
@@ -103,18 +99,16 @@ impl Error {
         match error.find_root() {
             DataFusionError::ArrowError(inner, _) => Self::from_arrow(inner),
             DataFusionError::External(inner) => Self::from_foreign(inner.as_ref()),
-            DataFusionError::SQL(inner, _) => Self::user(Code::BadSql, inner),
-            DataFusionError::Plan(what) => Self::user(Code::BadSql, what),
-            DataFusionError::SchemaError(inner, _) => Self::user(Code::BadSql, inner),
-            DataFusionError::NotImplemented(what) => {
-                Self::user(Code::Unsupported, internals::without_tree(what))
-            }
-            DataFusionError::Execution(what) => Self::user(Code::BadValue, what),
-            DataFusionError::ResourcesExhausted(what) => Self::user(Code::TooLarge, what),
+            DataFusionError::SQL(inner, _) => Self::user("bad_sql", inner),
+            DataFusionError::Plan(what) => Self::user("bad_sql", what),
+            DataFusionError::SchemaError(inner, _) => Self::user("bad_sql", inner),
+            DataFusionError::NotImplemented(what) => Self::user("unsupported", what),
+            DataFusionError::Execution(what) => Self::user("bad_value", what),
+            DataFusionError::ResourcesExhausted(what) => Self::user("too_large", what),
             DataFusionError::IoError(inner) => Self::transient(io_code(inner), inner),
             // That is how the operator `~` reports a pattern that does not compile.
             DataFusionError::Internal(what) if what.contains("Regular expression did not compile") => {
-                Self::user(Code::BadValue, what)
+                Self::user("bad_value", what)
             }
             other => Self::bug(other),
         }
@@ -127,7 +121,7 @@ impl Error {
         } else if let Some(inner) = error.downcast_ref::<DataFusionError>() {
             Self::from_datafusion(inner)
         } else if ["regex parse error", "Compiled regex"].iter().any(|it| error.to_string().starts_with(it)) {
-            Self::user(Code::BadValue, error)
+            Self::user("bad_value", error)
         } else {
             Self::bug(error)
         }
@@ -135,12 +129,12 @@ impl Error {
 
     /// Whether an expression failed on some value, and might not on others.
     pub fn is_of_a_value(&self) -> bool {
-        matches!(self.code, Code::BadValue | Code::Overflow | Code::DivisionByZero)
+        matches!(&*self.code, "bad_value" | "overflow" | "division_by_zero")
     }
 }
 
-fn io_code(error: &std::io::Error) -> Code {
-    if error.kind() == std::io::ErrorKind::StorageFull { Code::DiskFull } else { Code::Io }
+fn io_code(error: &std::io::Error) -> &'static str {
+    if error.kind() == std::io::ErrorKind::StorageFull { "disk_full" } else { "io" }
 }
 
 fn label(kind: Kind, code: &str) -> String {
@@ -175,7 +169,7 @@ impl From<std::io::Error> for Error {
 
 impl From<Error> for DataFusionError {
     fn from(error: Error) -> Self {
-        let label = label(error.kind, error.code.as_str());
+        let label = label(error.kind, &error.code);
         Self::External(Box::new(error)).context(label)
     }
 }

@@ -24,7 +24,7 @@ mod replicates;
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
 pub use interval::{Width, for_few_pairs, loosest_target};
-pub use limits::{Addend, Ends, Limits, Measured, UnitShape, size_beyond};
+pub use limits::{Addend, Ends, Limits, UnitShape};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};
 pub use replicates::{Deviation, Pool, Sample, most_unseen};

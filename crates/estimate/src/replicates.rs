@@ -343,7 +343,7 @@ mod tests {
 
     /// Two groups that only count rows, a quarter read.
     fn sample() -> Arc<Sample> {
-        let limits = Limits { addends: vec![Addend::Count], sizes: vec![1.0], measured: Vec::new() };
+        let limits = Limits { addends: vec![Addend::Count], sizes: vec![1.0] };
         let (mut margins, units) = (Margins::new(1), [UnitShape { rows: 1.0, partners: 1.0 }; 2]);
         let mark = |partition, slice| Mark::new(0, partition, Draw::new(Class::ORDINARY, 0, slice, false)).0;
         margins.grow(2);

@@ -120,10 +120,9 @@ impl Attempt<'_> {
         let (vouching, order) = (members.clone(), self.query.order.clone());
         let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
         let work = async move {
-            let logical = with_inputs(&plan, &pieces)?;
             let planner = setting.into_planner(known, pieces);
             let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };
-            let rows = steps.start(logical, schema.clone(), order).await?;
+            let rows = steps.start(with_inputs(&plan)?, schema.clone(), order).await?;
             answer::whole(rows, schema, &disk).await
         };
         let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));

@@ -38,9 +38,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use ballpark_catalog::{LocatedSegment, Snapshot, Stored};
+use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
-use ballpark_scheduler::cost::{Cost, Costs};
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
@@ -50,10 +49,9 @@ pub use self::local::{Room, execute_here};
 pub use self::mapped::{
     bytes_to_send, checked, checked_pieces, checked_rows, ranges_to_check, unmapped_bytes,
 };
-pub use self::node::{Asker, ExactLimits, Hosted, routes};
+pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, routes};
 pub use self::physical::trusted_rules;
 pub use self::query::{Lanes, run, store};
-pub use self::scan::{Condition, JoinedColumns, KeyFilter};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Progress {
@@ -61,16 +59,6 @@ pub struct Progress {
     pub fractions: Vec<f64>,
     /// The partitions that hold the query up.
     pub unreachable: Vec<u32>,
-    /// What each attempt has cost each of its nodes so far.
-    pub spent: std::collections::HashMap<(uuid::Uuid, String), Cost>,
-}
-
-impl Progress {
-    pub fn costs(&self) -> Costs {
-        let mut costs = Costs::default();
-        self.spent.iter().for_each(|((_, node), cost)| costs.add(node, *cost));
-        costs
-    }
 }
 
 /// Where a node puts the rows of a query that are to be stored.
@@ -117,21 +105,13 @@ pub trait Holder: Send + Sync + 'static {
     fn sink(&self) -> Arc<dyn Sink>;
 
     /// From its own disk, or else from one of the `holders`.
-    async fn open_segment(self: Arc<Self>, segment: LocatedSegment) -> Result<Arc<Segment>>;
-
-    /// The same segment with its partners' columns after its own.
-    async fn widen(
-        self: Arc<Self>,
-        segment: Arc<Segment>,
-        joined: Arc<JoinedColumns>,
-    ) -> Result<Arc<Segment>>;
+    async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>>;
 
     /// Checks every byte of its copy.
     async fn check_segment(self: Arc<Self>, id: SegmentId);
 
     /// Frees what it keeps only to make later queries quicker.
-    /// Returns whether that leaves the node with nothing of any query with estimates.
-    fn forget_indexes(&self) -> bool;
+    fn forget_indexes(&self);
 
     /// Runs a job on a thread that gives way to queries with estimates.
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes>;

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Code, Error, Kind, Result};
+use ballpark_error::{Error, Kind, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
@@ -17,7 +18,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::attempt::{Attempt, Outcome, Shared};
 use crate::node::{
-    Allowance, Asker, Capacity, ExactLimits, MAX_HOSTED, Resources, Turns, VERDICTS, too_large_to_spill,
+    Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED, NODE_IS_FULL,
+    TOO_LARGE_TO_SPILL, Turns, VERDICTS, too_large_to_spill,
 };
 use crate::optimize::Network;
 use crate::physical::Manner;
@@ -35,6 +37,9 @@ const LOSSES_BEFORE_ALONE: u32 = 2;
 
 /// After each so many attempts that failed though their members answer, the next has half of them.
 const SETBACKS_BEFORE_FEWER: u32 = 3;
+
+/// The code of the error for rows that are too wide for a node, among other things.
+const TOO_LARGE: &str = "too_large";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A cache may have a segment that no holder keeps. But an attempt takes a turn, and is slow to find that none has.
@@ -188,8 +193,8 @@ impl Query<'_> {
                         tactics.estranged.extend(pair);
                     }
                     Err(error) => {
-                        let (code, of) = (error.code, members.len());
-                        tracing::info!(%error, %code, members = of, "an exact attempt failed");
+                        let (code, of) = (&error.code, members.len());
+                        tracing::info!(%error, code, members = of, "an exact attempt failed");
                         if error.is_transient() {
                             let unknown = pieces.holders().into_iter().filter(|it| !peers.is_silent(it));
                             let pings = unknown.map(|holder| peers.ping(holder));
@@ -200,7 +205,7 @@ impl Query<'_> {
                                 self.progress.send_modify(|it| it.unreachable = pieces.unreachable(lost));
                             };
                             report(&lost);
-                            if error.code != Code::Busy && !VERDICTS.contains(&code) {
+                            if error.code != BUSY && !VERDICTS.contains(&code.as_str()) {
                                 lost = self.lost_among(&pieces, |_| true).await;
                                 report(&lost);
                                 (held_up, tried) = (!lost.is_empty(), Instant::now());
@@ -244,34 +249,14 @@ impl Query<'_> {
         lost
     }
 
-    /// The resources of each node, if the error may be for want of them.
-    async fn capacities(&self, members: &[String], error: &Error) -> Capacities {
-        let shortages =
-            [Code::OutOfMemory, Code::LikelyGreedy, Code::NodeIsFull, Code::TooLarge, Code::TooLargeToSpill];
-        if !shortages.contains(&error.code) {
-            return Capacities::default();
-        }
+    /// The memory of each member, if the error may be for want of it.
+    async fn capacities(&self, members: &[String], error: &Error) -> Vec<(String, usize)> {
+        let is_short = [OUT_OF_MEMORY, LIKELY_GREEDY, NODE_IS_FULL, TOO_LARGE].contains(&error.code.as_str());
         let ask = async |member: &String| {
             Some((member.clone(), self.shared.peers.call(member, &Capacity).await.ok()?))
         };
-        let asked: Vec<_> = members.iter().map(ask).collect();
-        let members = join_all(asked).await.into_iter().flatten().collect();
-        Capacities { members, coordinator: self.lane.allowance.resources() }
-    }
-}
-
-#[derive(Default)]
-struct Capacities {
-    /// Those that have answered.
-    members: Vec<(String, Resources)>,
-    coordinator: Resources,
-}
-
-impl Capacities {
-    /// Whether the coordinator might spill the whole of a query, though some member could not spill its part.
-    fn may_spill_alone(&self) -> bool {
-        let least = self.members.iter().map(|(_, member)| member.room).min();
-        least.is_none_or(|least| least <= self.coordinator.room / 5 * 4)
+        let asked: Vec<_> = members.iter().filter(|_| is_short).map(ask).collect();
+        join_all(asked).await.into_iter().flatten().collect()
     }
 }
 
@@ -298,19 +283,19 @@ impl Crowding {
     /// Passes an error on, unless waiting for other queries may mend it.
     pub fn bear(&mut self, error: Error) -> Result<()> {
         let full_since = self.full_since.take().unwrap_or_else(Instant::now);
-        match error.code {
-            Code::NodeIsFull if full_since.elapsed() > LONGEST_WAIT_FOR_ROOM => {
+        match error.code.as_str() {
+            NODE_IS_FULL if full_since.elapsed() > LONGEST_WAIT_FOR_ROOM => {
                 return Err(ballpark_memory::shortage());
             }
-            Code::CrowdedOut | Code::NodeIsFull => {
+            CROWDED_OUT | NODE_IS_FULL => {
                 (self.made_way, self.likely_greedy) =
                     (self.made_way + 1, self.likely_greedy.saturating_sub(1));
-                self.full_since = (error.code == Code::NodeIsFull).then_some(full_since);
+                self.full_since = (error.code == NODE_IS_FULL).then_some(full_since);
             }
-            Code::LikelyGreedy if self.likely_greedy + 1 < LIKELY_ENOUGH => {
+            LIKELY_GREEDY if self.likely_greedy + 1 < LIKELY_ENOUGH => {
                 (self.made_way, self.likely_greedy) = (self.made_way.max(2), self.likely_greedy + 1);
             }
-            Code::LikelyGreedy => {
+            LIKELY_GREEDY => {
                 self.likely_greedy = 0;
                 return Err(ballpark_memory::shortage());
             }
@@ -346,14 +331,14 @@ impl Tactics {
     }
 
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
-    fn learn(&mut self, error: Error, members: usize, capacities: &Capacities) -> Result<()> {
+    fn learn(&mut self, error: Error, members: usize, capacities: &[(String, usize)]) -> Result<()> {
         if self.pass_over_smaller(capacities, 0.5) {
             return Ok(());
         }
         let Err(error) = self.crowding.bear(error) else { return Ok(()) };
-        let error = if error.code == Code::DiskFull { too_large_to_spill() } else { error };
+        let error = if error.code == "disk_full" { too_large_to_spill() } else { error };
         match error.kind {
-            Kind::Transient if error.code == Code::Busy => {}
+            Kind::Transient if error.code == BUSY => {}
             // Members may be unable to reach the holders of their rows.
             Kind::Transient => {
                 self.setbacks += 1;
@@ -361,12 +346,12 @@ impl Tactics {
                     self.members = members / 2;
                 }
             }
-            Kind::User if error.code == Code::OutOfMemory && self.manner == Manner::Quick => {
+            Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
                 self.manner = Manner::Frugal;
             }
             // It was refused by its own budget, and not by a node.
             Kind::User
-                if error.code == Code::OutOfMemory
+                if error.code == OUT_OF_MEMORY
                     && self.manner == Manner::Frugal
                     && error != ballpark_memory::shortage() =>
             {
@@ -374,7 +359,7 @@ impl Tactics {
             }
             // What made it do with fewer members may have passed.
             Kind::User
-                if error.code == Code::OutOfMemory
+                if error.code == OUT_OF_MEMORY
                     && self.setbacks >= SETBACKS_BEFORE_FEWER
                     && let Some(members) = self.members_at_first.take() =>
             {
@@ -382,11 +367,7 @@ impl Tactics {
             }
             Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.
-            Kind::User
-                if error.code == Code::TooLargeToSpill && members > 0 && capacities.may_spill_alone() =>
-            {
-                self.members = 0
-            }
+            Kind::User if error.code == TOO_LARGE_TO_SPILL && members > 0 => self.members = 0,
             // Some plans that DataFusion can run cannot be distributed.
             Kind::Bug if members > 0 => {
                 tracing::warn!(%error, "a distributed plan failed, so the coordinator will run it alone");
@@ -398,9 +379,9 @@ impl Tactics {
     }
 
     /// Leaves out the members that have less than this share of the largest one's memory. Returns whether there were any.
-    fn pass_over_smaller(&mut self, capacities: &Capacities, share: f64) -> bool {
-        let largest = capacities.members.iter().map(|(_, it)| it.memory).max().unwrap_or(0);
-        let smaller = capacities.members.iter().filter(|(_, it)| (it.memory as f64) < share * largest as f64);
+    fn pass_over_smaller(&mut self, capacities: &[(String, usize)], share: f64) -> bool {
+        let largest = capacities.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
+        let smaller = capacities.iter().filter(|&&(_, bytes)| (bytes as f64) < share * largest as f64);
         let before = self.estranged.len();
         self.estranged.extend(smaller.map(|(member, _)| member.clone()));
         self.estranged.len() > before
@@ -419,13 +400,11 @@ mod tests {
     fn members_that_keep_failing_each_other_are_given_up_but_the_query_is_not() {
         let mut tactics = tactics();
         for _ in 0..100 {
-            tactics.learn(Error::transient(Code::Busy, ""), tactics.members, &Capacities::default()).unwrap();
+            tactics.learn(Error::transient(BUSY, ""), tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 16);
         for _ in 0..100 {
-            tactics
-                .learn(Error::transient(Code::Unreachable, ""), tactics.members, &Capacities::default())
-                .unwrap();
+            tactics.learn(Error::transient("unreachable", ""), tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 0);
     }
@@ -433,42 +412,30 @@ mod tests {
     #[test]
     fn blame_does_not_add_up_while_others_hold_the_memory() {
         let mut crowding = Crowding::default();
-        for code in [Code::LikelyGreedy, Code::CrowdedOut, Code::LikelyGreedy, Code::NodeIsFull].repeat(100) {
+        for code in [LIKELY_GREEDY, CROWDED_OUT, LIKELY_GREEDY, NODE_IS_FULL].repeat(100) {
             crowding.bear(Error::transient(code, "")).unwrap();
         }
-        assert!((0..LIKELY_ENOUGH).any(|_| crowding.bear(Error::transient(Code::LikelyGreedy, "")).is_err()));
+        assert!((0..LIKELY_ENOUGH).any(|_| crowding.bear(Error::transient(LIKELY_GREEDY, "")).is_err()));
     }
 
     #[test]
     fn a_query_does_not_fail_for_want_of_the_members_that_it_gave_up() {
         let mut tactics = tactics();
-        let errors = [vec![Error::transient(Code::Unreachable, ""); 9], vec![ballpark_memory::shortage(); 2]];
+        let errors = [vec![Error::transient("unreachable", ""); 9], vec![ballpark_memory::shortage(); 2]];
         for error in errors.concat() {
-            tactics.learn(error, tactics.members, &Capacities::default()).unwrap();
+            tactics.learn(error, tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 16);
-        assert!(tactics.learn(ballpark_memory::shortage(), 16, &Capacities::default()).is_err());
-    }
-
-    #[test]
-    fn the_coordinator_repeats_a_spill_only_if_it_has_more_room_than_some_member() {
-        let learn = |rooms: [u64; 2], own| {
-            let with = |room| Resources { memory: 1 << 30, room };
-            let members = rooms.map(|room| (room.to_string(), with(room))).into();
-            tactics().learn(too_large_to_spill(), 2, &Capacities { members, coordinator: with(own) })
-        };
-        assert_eq!(learn([1000, 990], 1010), Err(too_large_to_spill()));
-        assert_eq!(learn([1000, 100], 1000), Ok(()));
-        assert_eq!(learn([1000, 0], 0), Ok(()));
+        assert!(tactics.learn(ballpark_memory::shortage(), 16, &[]).is_err());
     }
 
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
-        assert!(tactics().learn(Error::overflow("a sum"), 4, &Capacities::default()).is_err());
-        for error in [ballpark_memory::shortage(), Error::user(Code::TooLargeToSpill, ""), Error::bug("")] {
+        assert!(tactics().learn(Error::overflow("a sum"), 4, &[]).is_err());
+        for error in [ballpark_memory::shortage(), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
             let mut tactics = tactics();
-            assert_eq!(tactics.learn(error.clone(), tactics.members, &Capacities::default()), Ok(()));
-            assert_eq!(tactics.learn(error.clone(), tactics.members, &Capacities::default()), Err(error));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Ok(()));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Err(error));
         }
     }
 }

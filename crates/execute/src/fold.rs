@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Polynomial, Step, Term, WorkerPlan};
+use ballpark_plan::{Polynomial, Recipe, Step, Term};
 use ballpark_sql::Scalar;
 
 use crate::dictionary::Keys;
@@ -93,7 +93,7 @@ pub fn refold(step: &Step) -> Option<(Vec<Scalar>, Vec<Polynomial>)> {
 
 /// Puts together what `step` yielded in several places, and says how many rows that is. A fold's keys are merged.
 pub fn merge_pieces(
-    worker_plan: &WorkerPlan,
+    recipe: &Recipe,
     step: &Step,
     pieces: impl Iterator<Item = Result<Frame>>,
 ) -> Result<(Vec<ArrayRef>, usize)> {
@@ -112,7 +112,7 @@ pub fn merge_pieces(
     frames.extend(fold.map(|mut fold| fold.drain()).transpose()?);
     let rows = frames.iter().map(Frame::rows).sum();
     let runs: Vec<_> = frames.into_iter().map(|frame| frame.columns).collect();
-    Ok((concatenate(&runs, &step.types(worker_plan))?, rows))
+    Ok((concatenate(&runs, &step.types(recipe))?, rows))
 }
 
 /// The fold that merges nothing.

@@ -1,27 +1,21 @@
 //! Hash joins: an index of the right side, probed by one frame of the left after another.
 
-use std::sync::Arc;
-
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_finalize::Stop;
-use ballpark_plan::{Join, JoinKind, Side};
+use ballpark_plan::{Join, JoinKind};
 use ballpark_sql::Scalar;
 
 use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
-use crate::frame::{Frame, key_of, pick, take_all, truths};
+use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};
 use crate::numbers::Numbers;
 use crate::steps::Sink;
 
 /// Indexing tens of millions of rows takes seconds, and a cancel must not wait for that.
 const ROWS_BETWEEN_STOPS: usize = 256 << 10;
-/// A join that fans out yields so many pairs at a time, which stay in a core's own cache.
-const PAIRS_AT_A_TIME: usize = 8 << 10;
-/// A row's partners are listed so many at a time, however few it has. A loop over them would mispredict its end.
-const PARTNERS_AT_A_TIME: usize = 8;
 
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
@@ -29,9 +23,7 @@ pub struct Index {
     columns: Vec<ArrayRef>,
     /// In a shuffled join, each row's mark, which its matches inherit.
     marks: Option<Vec<u32>>,
-    /// In a shuffled join the left side may be indexed too, and is then probed by the right.
-    side: Side,
-    dictionary: Arc<Dictionary>,
+    dictionary: Dictionary,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
     /// The rows with no NULL in their key.
@@ -43,19 +35,6 @@ pub struct Index {
 struct Repeats {
     starts: Vec<u32>,
     rows: Vec<u32>,
-    /// Whether `rows` counts up from zero, and so need not be read.
-    are_in_order: bool,
-}
-
-/// How many rows each key has, of some that are sorted by key.
-pub struct Runs(Repeats);
-
-impl Runs {
-    /// For rows with these ids, all below `keys`. With it comes the order that sorts them.
-    pub fn of(ids: &[u32], keys: usize) -> (Self, Vec<u32>) {
-        let Repeats { starts, rows, .. } = Repeats::new(ids, keys);
-        (Self(Repeats::in_order(starts)), rows)
-    }
 }
 
 /// The partners of a frame's rows, of which none has more than one.
@@ -106,7 +85,7 @@ impl Index {
             stop()?;
         }
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        Ok(Self { columns, marks: None, side: Side::Right, dictionary: dictionary.into(), repeats, joinable })
+        Ok(Self { columns, marks: None, dictionary, repeats, joinable })
     }
 
     pub fn marked(Frame { columns, draws, .. }: Frame, keys: &[Scalar], stop: Stop) -> Result<Self> {
@@ -114,28 +93,14 @@ impl Index {
         Ok(Self { marks: Some(draws), ..index })
     }
 
-    /// Of marked rows that are sorted by their keys' ids in `dictionary`. Only an inner join can index its left side, or
-    /// have keys with no rows.
-    pub fn of_side(side: Side, rows: Frame, dictionary: Arc<Dictionary>, Runs(runs): Runs) -> Self {
-        let Frame { columns, draws, .. } = rows;
-        Self { columns, marks: Some(draws), side, dictionary, repeats: Some(runs), joinable: None }
-    }
-
     /// Of rows that come key by key, so many for each. A key's id is its place, and it cannot be found by value.
     pub fn of_runs(columns: Vec<ArrayRef>, lengths: &[u32]) -> Self {
         let repeats = lengths.iter().any(|&rows| rows > 1).then(|| {
             let mut starts = vec![0];
             lengths.iter().for_each(|rows| starts.push(starts[starts.len() - 1] + rows));
-            Repeats::in_order(starts)
+            Repeats { rows: (0..starts[lengths.len()]).collect(), starts }
         });
-        Self {
-            columns,
-            marks: None,
-            side: Side::Right,
-            dictionary: Dictionary::new(0, 0).into(),
-            repeats,
-            joinable: None,
-        }
+        Self { columns, marks: None, dictionary: Dictionary::new(0, 0), repeats, joinable: None }
     }
 
     /// With only these of its columns.
@@ -269,9 +234,6 @@ impl Index {
 
     /// Lists every pair of rows with equal keys, a frame's worth at a time.
     fn pairs(&self, ids: Vec<u32>, each: &mut dyn FnMut(Pairs) -> Result<()>) -> Result<()> {
-        if let Some(repeats) = &self.repeats {
-            return repeats.pairs(&ids, each);
-        }
         // Written without a branch, since whether a row matches is hard to predict.
         let (mut found, mut count) = (vec![0; ids.len()], 0);
         for (row, &id) in ids.iter().enumerate() {
@@ -279,9 +241,29 @@ impl Index {
             count += usize::from(id != ABSENT);
         }
         found.truncate(count);
-        let whole = count == ids.len();
-        let right = if whole { ids } else { pick(&ids, &found) };
-        each(Pairs { left: found.into(), right: right.into(), whole })
+        let Some(repeats) = &self.repeats else {
+            let whole = count == ids.len();
+            let right = if whole { ids } else { pick(&ids, &found) };
+            return each(Pairs { left: found.into(), right: right.into(), whole });
+        };
+        let (mut left, mut right) = (Vec::new(), Vec::new());
+        let mut flush = |left: &mut Vec<u32>, right: &mut Vec<u32>| {
+            each(Pairs {
+                left: std::mem::take(left).into(),
+                right: std::mem::take(right).into(),
+                whole: false,
+            })
+        };
+        for row in found {
+            for partners in repeats.of(ids[row as usize]).chunks(FRAME_ROWS) {
+                right.extend_from_slice(partners);
+                left.resize(right.len(), row);
+                if left.len() >= FRAME_ROWS {
+                    flush(&mut left, &mut right)?;
+                }
+            }
+        }
+        flush(&mut left, &mut right)
     }
 
     fn satisfying(&self, condition: &Scalar, left: &Frame, pairs: Pairs) -> Result<Pairs> {
@@ -290,15 +272,10 @@ impl Index {
     }
 
     fn joined(&self, columns: &[usize], left: &Frame, pairs: &Pairs) -> Result<Frame> {
-        let (ours, theirs) = (self.columns.len(), left.columns.len());
-        let column = |&at: &usize| {
-            // The join numbers its left side's columns first, and here the probing side's come first.
-            let at = if self.side == Side::Left { (at + theirs) % (ours + theirs) } else { at };
-            match at.checked_sub(theirs) {
-                None if pairs.whole => Ok(left.columns[at].clone()),
-                None => Ok(take(&left.columns[at], &pairs.left, None)?),
-                Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
-            }
+        let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
+            None if pairs.whole => Ok(left.columns[at].clone()),
+            None => Ok(take(&left.columns[at], &pairs.left, None)?),
+            Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
         };
         let columns = columns.iter().map(column).collect::<Result<_>>()?;
         let mut joined = left.derive(pairs.left.values(), columns);
@@ -343,41 +320,7 @@ impl Repeats {
             starts[id as usize] -= 1;
             rows[starts[id as usize] as usize] = row as u32;
         }
-        Self { starts, rows, are_in_order: false }
-    }
-
-    fn in_order(starts: Vec<u32>) -> Self {
-        Self { rows: (0..starts[starts.len() - 1]).collect(), starts, are_in_order: true }
-    }
-
-    fn pairs(&self, ids: &[u32], each: &mut dyn FnMut(Pairs) -> Result<()>) -> Result<()> {
-        // An absent key gets the empty run at the end. With no branch, the cache misses overlap.
-        let start = |id: usize| self.starts[id.min(self.starts.len() - 1)];
-        let runs = Vec::from_iter(ids.iter().map(|&id| (start(id as usize), start(id as usize + 1))));
-        let pairs: usize = runs.iter().map(|&(first, end)| (end - first) as usize).sum();
-        let room = pairs.min(PAIRS_AT_A_TIME) + PARTNERS_AT_A_TIME;
-        let (mut left, mut right, mut count) = (vec![0; room], vec![0; room], 0);
-        let mut flush = |left: &[u32], right: &[u32]| {
-            let right = if self.are_in_order { right.to_vec() } else { pick(&self.rows, right) };
-            each(Pairs { left: left.to_vec().into(), right: right.into(), whole: false })
-        };
-        for (row, (mut first, end)) in (0..).zip(runs) {
-            loop {
-                let partners: [u32; PARTNERS_AT_A_TIME] = std::array::from_fn(|at| first + at as u32);
-                left[count..][..PARTNERS_AT_A_TIME].fill(row);
-                right[count..][..PARTNERS_AT_A_TIME].copy_from_slice(&partners);
-                let listed = (end - first).min(PARTNERS_AT_A_TIME as u32);
-                (first, count) = (first + listed, count + listed as usize);
-                if count >= PAIRS_AT_A_TIME {
-                    flush(&left[..count], &right[..count])?;
-                    count = 0;
-                }
-                if first == end {
-                    break;
-                }
-            }
-        }
-        flush(&left[..count], &right[..count])
+        Self { starts, rows }
     }
 
     fn of(&self, id: u32) -> &[u32] {
@@ -388,6 +331,7 @@ impl Repeats {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::sync::Arc;
 
     use arrow::array::Int64Array;
     use ballpark_error::Error;

@@ -37,8 +37,8 @@ impl<'a> Reading<'a> {
         let mut columns = columns.clone();
         for filter in filters {
             match filter {
-                Filter::Between { column, low, high } if segment.stats(*column).lies_between(*low, *high) => {
-                }
+                Filter::Between { column, low, high }
+                    if segment.info().lies_between(*column, *low, *high) => {}
                 Filter::Between { column, .. } => columns.push(*column),
                 Filter::Predicate(predicate) => columns.extend(predicate.columns()),
             }

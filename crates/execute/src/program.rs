@@ -1,4 +1,4 @@
-//! A worker's view of one query: its worker plan, and its lookups once they are prepared.
+//! A worker's view of one query: its recipe, and its lookups once they are prepared.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
 use ballpark_finalize::Stop;
-use ballpark_plan::{Right, Source, Step, WorkerPlan};
+use ballpark_plan::{Recipe, Right, Source, Step};
 use ballpark_storage::Segment;
 
 use crate::basis::{Basis, Subject};
@@ -17,7 +17,7 @@ use crate::prefetch::each_fetched_batch;
 use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata, digest};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
-use crate::texts::{Texts, VerdictTable};
+use crate::texts::Texts;
 use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
@@ -26,24 +26,21 @@ pub type Segments = Vec<Vec<Arc<Segment>>>;
 /// Its clones share its lookups.
 #[derive(Clone)]
 pub struct Program {
-    worker_plan: Arc<WorkerPlan>,
+    recipe: Arc<Recipe>,
     focus: Option<Focus>,
     pub(crate) lookups: Arc<[OnceLock<Arc<Prepared>>]>,
     owners: Option<Arc<dyn Owners>>,
     pub(crate) remembered: Remembered,
-    /// For each filter of the driver's scan.
-    pub(crate) verdicts: Arc<[Arc<VerdictTable>]>,
 }
 
 impl Program {
-    pub fn new(worker_plan: Arc<WorkerPlan>, remembered: Remembered) -> Self {
+    pub fn new(recipe: Arc<Recipe>, remembered: Remembered) -> Self {
         Self {
-            focus: Focus::of(&worker_plan),
-            lookups: vec![OnceLock::new(); worker_plan.lookups.len()].into(),
+            focus: Focus::of(&recipe),
+            lookups: vec![OnceLock::new(); recipe.lookups.len()].into(),
             owners: None,
-            verdicts: worker_plan.rows.driver_filters().iter().map(|_| Arc::default()).collect(),
             remembered,
-            worker_plan,
+            recipe,
         }
     }
 
@@ -52,11 +49,11 @@ impl Program {
         Self { owners: Some(owners), ..self.clone() }
     }
 
-    pub fn worker_plan(&self) -> &Arc<WorkerPlan> {
-        &self.worker_plan
+    pub fn recipe(&self) -> &Arc<Recipe> {
+        &self.recipe
     }
 
-    /// Runs the worker plan in some partitions, on what lies between each extent of `path` and the next. The results
+    /// Runs the recipe in some partitions, on what lies between each extent of `path` and the next. The results
     /// depend on nothing but the arguments.
     pub fn run(
         &self,
@@ -66,7 +63,7 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Vec<Partial>> {
-        let (Some(first), Some(last), step) = (path.first(), path.last(), &self.worker_plan.rows) else {
+        let (Some(first), Some(last), step) = (path.first(), path.last(), &self.recipe.rows) else {
             return Err(Error::bug("a task names no round"));
         };
         let mut counts = self.partner_counts()?;
@@ -80,7 +77,7 @@ impl Program {
         let texts = Texts::new(self, segments, share, stop)?;
         let round = |ends: &[Extent]| {
             let (runner, mut totals) =
-                (self.runner(stop).with_texts(&texts), Totals::new(&self.worker_plan)?);
+                (self.runner(segments, stop).with_texts(&texts), Totals::new(&self.recipe)?);
             let needs_only_sums = sampling.is_census || ends[1].pairs == sampling.pairs();
             let itinerary = self.itinerary((&ends[0], &ends[1]), !needs_only_sums)?;
             // The partition of each batch that has been read, and has not yet come out of the last step.
@@ -93,15 +90,14 @@ impl Program {
                     })
                 })
             };
-            let batches: Batches = &|read| self.with_foresight((step, batches), (segments, stop), read);
             if needs_only_sums {
                 totals.keep_only_sums();
                 runner.run_all(step, batches, false, &mut |frame| match frame.ends_batch {
                     true => Ok(()),
-                    false => totals.add_rows(&self.worker_plan, &frame),
+                    false => totals.add_rows(&self.recipe, &frame),
                 })?;
             } else {
-                let mut tally = Tally::new(&self.worker_plan, &mut totals);
+                let mut tally = Tally::new(&self.recipe, &mut totals);
                 runner.run_all(step, batches, true, &mut |frame| {
                     if frame.ends_batch {
                         under_way.borrow_mut().pop_front();
@@ -128,7 +124,7 @@ impl Program {
     }
 
     pub(crate) fn itinerary(&self, ends: (&Extent, &Extent), is_labelled: bool) -> Result<Itinerary> {
-        Itinerary::new(self.focus.as_ref(), ends, is_labelled)
+        Itinerary::new(self.focus, ends, is_labelled)
     }
 
     /// One partition of a tree's driver, ready to be read between two extents. The sizes of its units go into `counts`.
@@ -147,15 +143,16 @@ impl Program {
 
     /// What an ordinary row's partners can weigh in each lookup, as far as the lookups themselves tell.
     pub(crate) fn partner_counts(&self) -> Result<Vec<Counts>> {
-        let WorkerPlan { inputs, lookups, sizings, .. } = &*self.worker_plan;
-        let (mut counts, mut trees) = (vec![Counts::default(); inputs.len()], vec![&self.worker_plan.rows]);
+        let Recipe { inputs, lookups, sizings, .. } = &*self.recipe;
+        let (mut counts, mut trees) = (vec![Counts::default(); inputs.len()], vec![&self.recipe.rows]);
         while let Some(tree) = trees.pop() {
             for side in multiplying_sides(tree) {
                 let &Right::Lookup(at) = side else { continue };
                 // The index of any other has the rows that its own joins made.
-                if lookups[at].source == Source::Shuffled {
+                if matches!(lookups[at].source, Source::Sought | Source::Shuffled) {
                     trees.push(&lookups[at].rows);
-                } else {
+                }
+                if lookups[at].source != Source::Shuffled {
                     let heavy = self.heavy_keys(at)?;
                     let is_probed =
                         sizings.iter().flat_map(|sizing| &sizing.probes).any(|probe| probe.lookup == at);
@@ -176,11 +173,12 @@ impl Program {
         Ok(&prepared.heavy)
     }
 
-    pub(crate) fn runner<'a>(&'a self, stop: Stop<'a>) -> Runner<'a> {
+    pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {
         Runner::new(
-            &self.worker_plan,
+            &self.recipe,
             self.lookups.iter().map(|lookup| lookup.get().cloned()).collect(),
             self.owners.as_deref(),
+            segments,
             stop,
         )
     }

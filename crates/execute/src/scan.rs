@@ -17,13 +17,13 @@ use crate::fold::{self, Shape};
 use crate::frame::{Frame, truths};
 use crate::numbers::Numbers;
 use crate::sample::Batch;
-use crate::sieve::{KeySieve, KeyTest, Sieve};
+use crate::sieve::{KeyTest, Sieve};
 use crate::steps::Sink;
 use crate::texts::{self, Texts};
 
 /// Rows are read so many at a time that about this many pass the filters. A frame's columns, and what is computed from
 /// them, then leave most of a core's own cache to the groups.
-const PASSING_ROWS: usize = 8 << 10;
+const PASSING_ROWS: usize = 4 << 10;
 const MOST_SCANNED_ROWS: usize = 32 << 10;
 
 pub struct Scan<'a> {
@@ -76,7 +76,7 @@ impl Scan<'_> {
             sink(frame)
         };
         let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
-        for (nth, (segment, ranges)) in batch.rows.iter().enumerate() {
+        for (segment, ranges) in &batch.rows {
             for (range, draw) in ranges {
                 let mut start = range.start;
                 while start < range.end {
@@ -89,14 +89,13 @@ impl Scan<'_> {
                     some.push((start..end, *draw));
                     waiting += (end - std::mem::replace(&mut start, end)) as usize;
                     if waiting >= at_a_time.get() {
-                        rows.push_excerpted(segment, &some, batch.excerpt(nth));
-                        some.clear();
+                        rows.push_labelled(segment, &std::mem::take(&mut some));
                         flush(std::mem::take(&mut rows))?;
                         waiting = 0;
                     }
                 }
             }
-            rows.push_excerpted(segment, &some, batch.excerpt(nth));
+            rows.push_labelled(segment, &some);
             some.clear();
         }
         flush(rows)?;
@@ -107,10 +106,6 @@ impl Scan<'_> {
         match filter {
             Filter::Between { column, low, high } => rows.between(*column, *low, *high),
             Filter::Predicate(predicate) => {
-                let rows = &*predicate.candidates(rows)?;
-                if rows.is_empty() {
-                    return Ok(Rows::new());
-                }
                 if let &[column] = predicate.columns()
                     && self.types[column] == DataType::Utf8View
                 {
@@ -129,14 +124,9 @@ impl Scan<'_> {
         if rows.is_empty() || !record.may_pay() {
             return Ok(rows);
         }
-        let kept = match (sieve, key.as_column()) {
-            (KeySieve::Dense(bitmap), _) => {
-                rows.passing(self.columns[key.columns()[0]], bitmap.test(), false)?
-            }
-            (KeySieve::Hashed(sieve), Some(at)) => {
-                rows.passing(self.columns[at], |value| sieve.may_hold(value), false)?
-            }
-            (KeySieve::Hashed(sieve), None) => {
+        let kept = match key.as_column() {
+            Some(at) => rows.passing(self.columns[at], |value| sieve.may_hold(value), false)?,
+            None => {
                 let values = key_integers(&self.evaluate(&rows, key)?)?;
                 rows.filter(&BooleanBuffer::collect_bool(rows.len(), |row| sieve.may_hold(values[row])))
             }

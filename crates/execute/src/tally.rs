@@ -4,11 +4,10 @@
 use std::hint::select_unpredictable;
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::{Draw, Mark};
-use ballpark_plan::WorkerPlan;
-use ballpark_sql::widen;
+use ballpark_plan::Recipe;
 use hashbrown::HashMap;
 use itertools::izip;
 
@@ -22,7 +21,7 @@ const UNKNOWN: u32 = u32::MAX;
 
 /// Each group has a *slot* for each pair in which the current batch has rows of it.
 pub struct Tally<'a> {
-    worker_plan: &'a WorkerPlan,
+    recipe: &'a Recipe,
     totals: &'a mut Totals,
     /// The group of each slot, and a draw of its pair.
     slots: Vec<(u32, Draw)>,
@@ -39,32 +38,22 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(worker_plan: &'a WorkerPlan, totals: &'a mut Totals) -> Self {
+    pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
         let (slots, latest, has_others, others) = Default::default();
-        Self {
-            worker_plan,
-            totals,
-            slots,
-            latest,
-            has_others,
-            others,
-            sums: sums_of(worker_plan),
-            partition: 0,
-        }
+        Self { recipe, totals, slots, latest, has_others, others, sums: sums_of(recipe), partition: 0 }
     }
 
     pub fn add(&mut self, frame: &Frame, partition: u32) -> Result<()> {
         self.partition = partition;
-        let (ids, values) = self.totals.measure(self.worker_plan, frame)?;
+        let (ids, values) = self.totals.measure(self.recipe, frame)?;
         self.latest.resize(self.totals.groups(), (NO_PAIR, 0));
         self.has_others.resize(self.totals.groups(), false);
         let slices = self.slices(&ids, &frame.draws);
         self.sums.resize(2 * self.slots.len());
         self.sums.add(&values.sums, &slices)?;
-        self.totals.measures.add_to_states(&values, &ids)?;
-        for (of, histograms) in self.worker_plan.distributions.iter().zip(&mut self.totals.distributions) {
-            let (values, rows) =
-                (widen(&frame.key(&of.value)?, &DataType::Float64)?, frame.numbers(&of.rows)?);
+        self.totals.measures.add_extremes(&values.extremes, &ids)?;
+        for (of, histograms) in self.recipe.distributions.iter().zip(&mut self.totals.distributions) {
+            let (values, rows) = (frame.evaluate(&of.value)?, frame.numbers(&of.rows)?);
             let (values, rows) = (values.as_primitive::<Float64Type>(), rows.floats());
             for (&group, value, &rows, &draw) in izip!(&ids, values, rows.iter(), &frame.draws) {
                 if let Some(value) = value.filter(|_| rows > 0.0) {
@@ -122,8 +111,12 @@ impl<'a> Tally<'a> {
                 self.slots.iter().flat_map(|(_, draw)| [0, 1].map(|slice| mark(2 * draw.pair() + slice)));
             replicates.add(0, &groups, &marks.collect::<Vec<_>>(), &slices);
         }
-        self.totals.moments()?.add_pairs(&self.slots, &slices);
-        for (group, _) in self.slots.drain(..) {
+        let moments = self.totals.moments()?;
+        let [mut a, mut b] = [(); 2].map(|()| vec![0.0; slices.len()]);
+        for (slot, (group, draw)) in self.slots.drain(..).enumerate() {
+            izip!(&mut a, &mut b, &slices)
+                .for_each(|(a, b, sums)| (*a, *b) = (sums[2 * slot], sums[2 * slot + 1]));
+            moments.add_pair(group as usize, draw, &a, &b);
             (self.latest[group as usize].0, self.has_others[group as usize]) = (NO_PAIR, false);
         }
         self.others.clear();

@@ -206,7 +206,7 @@ impl Site<'_> {
             Node::Extreme { given, .. } => self
                 .given(*given)
                 .map_or_else(Cell::default, |seen| Cell::around(seen, None, self.ends(node))),
-            &Node::Aggregate(Aggregate::Percentile { distribution, p, .. }) => {
+            &Node::Aggregate(Aggregate::Percentile { distribution, p }) => {
                 let found =
                     self.evidence.estimator.percentile(self.group, distribution, p, self.confidence.of_means);
                 found.map_or_else(Cell::default, |it| Cell {
@@ -493,7 +493,7 @@ impl Site<'_> {
             Aggregate::Sum { sum, count, scale, .. } => {
                 (self.total(count).value > 0.0).then(|| unscaled(sum, scale))
             }
-            Aggregate::Variance { count, sum, squares, scale, of_sample, root, .. } => {
+            Aggregate::Variance { count, sum, squares, scale, of_sample, root } => {
                 let (n, scale) = (self.total(count), scale.unwrap_or(0));
                 let freedom = n.clone().apply(Operator::Minus, self.constant(f64::from(u8::from(of_sample))));
                 if freedom.value <= 0.0 {
@@ -508,11 +508,7 @@ impl Site<'_> {
                 let trusted = self.is_within(&variance, NEARLY_STRAIGHT);
                 Some(if root { self.power(variance, 0.5) } else { variance }.trusted_if(trusted))
             }
-            Aggregate::Min { .. }
-            | Aggregate::Max { .. }
-            | Aggregate::Provisional { .. }
-            | Aggregate::Distinct { .. }
-            | Aggregate::Percentile { .. } => None,
+            Aggregate::Min { .. } | Aggregate::Max { .. } | Aggregate::Percentile { .. } => None,
         }
     }
 }

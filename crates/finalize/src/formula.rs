@@ -118,10 +118,6 @@ impl Reader<'_> {
                     Some(&Aggregate::Max { ceiling, .. }) => {
                         Node::Extreme { given: self.give(expr)?, limit: ceiling, is_max: true }
                     }
-                    Some(&Aggregate::Distinct { ceiling, .. }) => {
-                        Node::Extreme { given: self.give(expr)?, limit: ceiling, is_max: true }
-                    }
-                    Some(Aggregate::Provisional { .. }) => return None,
                     Some(other) => Node::Aggregate(other.clone()),
                 }
             }

@@ -63,25 +63,6 @@ pub struct Asked {
     pub largest: Largest,
     /// Takes the place of the largest groups.
     pub interest: Option<Interest>,
-    /// The share of those groups that must be precise.
-    pub share: f64,
-    /// The names of the columns that must be. With none, all must.
-    pub columns: Vec<String>,
-}
-
-impl Asked {
-    fn counts(&self, column: &Field) -> bool {
-        self.columns.is_empty() || self.columns.contains(column.name())
-    }
-
-    /// The error that the wanted share of some groups is within. `None` is worse than any.
-    fn error_of(&self, errors: impl IntoIterator<Item = Option<Width>>) -> Option<Width> {
-        let (errors, stated) =
-            (Vec::from_iter(errors), |it: &Option<Width>| it.map_or(f64::INFINITY, |it| it.stated));
-        // A share such as 0.07 of 100 comes to a little over 7.
-        let wanted = (self.share.next_down() * errors.len() as f64).ceil() as usize;
-        errors.into_iter().sorted_by(|a, b| stated(a).total_cmp(&stated(b))).take(wanted).reduce(worse)?
-    }
 }
 
 /// What the committed rounds have found, one element for each group.
@@ -93,12 +74,9 @@ pub struct Groups {
 }
 
 impl Groups {
-    /// The measures as floats. Times and texts become NULL.
+    /// The measures as floats.
     fn counted(&self) -> Result<Vec<Float64Array>> {
-        let floats = |totals: &dyn Array| match totals.data_type().is_numeric() {
-            true => Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone()),
-            false => Ok(Float64Array::new_null(totals.len())),
-        };
+        let floats = |totals| Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone());
         self.measures.iter().map(|totals| floats(totals.as_ref())).collect()
     }
 }
@@ -118,7 +96,7 @@ pub struct Answer {
     /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
     pub contenders: Vec<(u32, Option<Width>)>,
-    /// All the groups, for an outer query to go on from, if the worker plan keeps replicates.
+    /// All the groups, for an outer query to go on from, if the recipe keeps replicates.
     pub sampled: Option<Arc<Sampled>>,
     /// Whether some rows have no bounds because their keys do not tell them from the groups that may take their places.
     pub is_ambiguous: bool,
@@ -143,11 +121,6 @@ impl Answer {
             is_ambiguous: false,
             rows,
         }
-    }
-
-    /// The worst relative half-width of the groups that may be among the largest, if those are known and all have one.
-    pub fn error_of_contenders(&self) -> Option<Width> {
-        self.contenders.iter().map(|&(_, error)| error).reduce(worse).flatten()
     }
 }
 
@@ -176,20 +149,11 @@ enum Output {
     Smooth(Scalar, Formula),
     /// Of the aggregates, but in a way that no interval can be carried through.
     Rough(Scalar),
-    /// Of the keys and of [provisional](Aggregate::Provisional) aggregates alone.
-    Provisional(Scalar),
 }
 
 impl Output {
-    fn is_estimated(&self) -> bool {
-        matches!(self, Self::Smooth(..) | Self::Rough(_))
-    }
-
     fn scalar(&self) -> &Scalar {
-        let (Self::Certain(scalar)
-        | Self::Smooth(scalar, _)
-        | Self::Rough(scalar)
-        | Self::Provisional(scalar)) = self;
+        let (Self::Certain(scalar) | Self::Smooth(scalar, _) | Self::Rough(scalar)) = self;
         scalar
     }
 }
@@ -202,25 +166,11 @@ impl Finish {
         schema: SchemaRef,
     ) -> Planned<Self> {
         let layout = outline.layout();
-        let is_key = |at: &usize| *at < outline.keys.len();
-        let is_provisional = |at: &usize| {
-            !is_key(at) && matches!(aggregates[at - outline.keys.len()], Aggregate::Provisional { .. })
-        };
-        let is_cut = outline.fetch.is_some() || outline.skip > 0;
-        for picks in outline.having.iter().chain(outline.order.iter().filter(|_| is_cut).map(|by| &by.expr)) {
-            if scope.bind(picks, &layout)?.columns().iter().any(is_provisional) {
-                return obstacle(
-                    "it picks groups by ANY_VALUE, or by MIN or MAX of something other than a number",
-                );
-            }
-        }
         let mut outputs = Vec::new();
         for (expr, field) in outline.outputs.iter().zip(schema.fields()) {
             let scalar = scope.bind(expr, &layout)?;
-            outputs.push(if scalar.columns().iter().all(is_key) {
+            outputs.push(if scalar.columns().iter().all(|&at| at < outline.keys.len()) {
                 Output::Certain(scalar)
-            } else if scalar.columns().iter().all(|at| is_key(at) || is_provisional(at)) {
-                Output::Provisional(scalar)
             } else if !scalar.data_type().is_numeric() {
                 return obstacle(format!(
                     "its column {} depends on aggregates but is not a number",
@@ -234,9 +184,6 @@ impl Finish {
         }
         if outputs.iter().all(|output| matches!(output, Output::Certain(_))) {
             return obstacle("it only lists groups, and no sample tells which groups it missed");
-        }
-        if !outputs.iter().any(Output::is_estimated) {
-            return obstacle("it takes only ANY_VALUE, or MIN or MAX of something other than a number");
         }
         let order = outline.order.iter().map(|by| {
             Ok((
@@ -271,22 +218,7 @@ impl Finish {
 
     /// For each column of the answer, whether it is estimated until the end.
     pub fn estimated_columns(&self) -> Vec<bool> {
-        self.outputs.iter().map(Output::is_estimated).collect()
-    }
-
-    /// Whether a column that must be precise has a value which a sample bounds on one side only.
-    pub fn waits_for_an_extreme(&self, asked: &Asked) -> bool {
-        let counted = self.outputs.iter().zip(self.schema.fields()).filter(|(_, field)| asked.counts(field));
-        let read = counted.flat_map(|(output, _)| output.scalar().columns());
-        let mut aggregates = read.filter_map(|at| Some(&self.aggregates[at.checked_sub(self.keys)?].0));
-        aggregates.any(|it| {
-            matches!(it, Aggregate::Min { .. } | Aggregate::Max { .. } | Aggregate::Distinct { .. })
-        })
-    }
-
-    /// For each column of the answer, whether it has no bounds and yet may change until the end.
-    pub fn provisional_columns(&self) -> Vec<bool> {
-        self.outputs.iter().map(|output| matches!(output, Output::Provisional(_))).collect()
+        self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
     }
 
     pub fn exact(&self, groups: &Groups, stop: Stop) -> Result<Answer> {
@@ -353,7 +285,7 @@ impl Finish {
         sampled: usize,
         view: View,
         estimator: &dyn Estimator,
-        asked @ &Asked { confidence, max_rows, largest, ref interest, .. }: &Asked,
+        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
     ) -> Result<Answer> {
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
@@ -394,7 +326,7 @@ impl Finish {
         let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
             let mut cells: Vec<Cell> = match output {
-                Output::Certain(scalar) | Output::Provisional(scalar) => {
+                Output::Certain(scalar) => {
                     fields.push(field.as_ref().clone());
                     columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
                     bounds.push(None);
@@ -413,7 +345,7 @@ impl Finish {
                 }
             }
             let (cells, deciding) = cells.split_at(shown.len());
-            for (error, cell) in errors.iter_mut().zip(deciding).filter(|_| asked.counts(field)) {
+            for (error, cell) in errors.iter_mut().zip(deciding) {
                 *error = worse(*error, cell.relative_half_width());
             }
             let column = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
@@ -421,11 +353,7 @@ impl Finish {
             columns.push(Arc::new(column(|cell| cell.value)));
             bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
         }
-        let error = asked.error_of(errors[..largest.len()].iter().copied()).filter(|_| has_all);
-        if let Some(enough) = error.filter(|_| asked.share < 1.0) {
-            // No group is read further than the last of those that are needed.
-            errors.iter_mut().for_each(|it| *it = it.filter(|it| it.stated < enough.stated).or(error));
-        }
+        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| has_all);
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
@@ -542,8 +470,7 @@ fn worse(a: Option<Width>, b: Option<Width>) -> Option<Width> {
 }
 
 /// The other groups that may be as large as the least of `deciding`, unless there are too many. They only steer what
-/// is read next, so the variance alone judges them. The two doubts are added whole, which takes in more rivals early on:
-/// one that turns up after a focused round has all of that round's slices searched again.
+/// is read next, so the variance alone judges them.
 fn rivals(
     view: &View,
     estimator: &dyn Estimator,
@@ -561,7 +488,7 @@ fn rivals(
         view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1)?;
     rivals.retain(|&group| {
         let (rows, own_doubt) = size(group);
-        rows + own_doubt + doubt >= least && !deciding.contains(&group)
+        rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
     });
     Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= MOST_CONTENDERS))
 }

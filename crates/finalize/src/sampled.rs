@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
 use arrow::datatypes::Schema;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_estimate::{Estimator, Sample};
 use ballpark_sql::widen;
 use itertools::Itertools;
@@ -51,7 +51,7 @@ pub struct Shape<'a> {
 impl Sampled {
     pub fn new(shape: Shape, groups: &Groups, sample: Sample, pairs: u32, stop: Stop) -> Result<Self> {
         if sample.groups() > MOST_GROUPS {
-            return Err(Error::user(Code::TooLarge, "a subquery has too many groups to estimate"));
+            return Err(Error::user("too_large", "a subquery has too many groups to estimate"));
         }
         let (finish, counted) = (shape.finish, groups.counted()?);
         let view = View { finish, groups, estimator: Some(&sample), counted: &counted, stop };
@@ -61,7 +61,7 @@ impl Sampled {
             columns.push(widen(&view.evaluate(output.scalar(), &all)?, field.data_type())?);
             match output {
                 Output::Certain(_) => {}
-                Output::Rough(_) | Output::Provisional(_) => formulas.push(None),
+                Output::Rough(_) => formulas.push(None),
                 Output::Smooth(_, formula) => {
                     let given = formula.given.iter().map(|scalar| view.floats(scalar, &all)).try_collect()?;
                     formulas.push(Some((formula.clone(), given)));

@@ -11,7 +11,6 @@
 //! Everything here blocks, and must not be called on a thread that runs async tasks.
 
 mod deleted;
-mod difference;
 mod list;
 mod name_mapping;
 mod object;
@@ -23,16 +22,17 @@ mod store;
 mod survey;
 mod table_file;
 
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 
-pub use difference::Difference;
 pub use list::{File, Listing, list};
 pub use options::{Format, Options};
-pub use read::debezium::{OPERATION_COLUMN, SOURCE_PREFIX};
 pub use reading::Reading;
 pub use store::{Places, is_remote, upload};
 pub use survey::{Depth, Survey, survey};
 
+/// The code of an error about a value that a survey of every row might have provided for.
+pub const UNFORESEEN: &str = "unforeseen_value";
+
 fn bad_file(what: impl std::fmt::Display) -> Error {
-    Error::user(Code::BadFile, what)
+    Error::user("bad_file", what)
 }

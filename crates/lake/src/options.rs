@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
 use serde::{Deserialize, Serialize};
 
+use crate::UNFORESEEN;
 use crate::reading::find;
 
 use crate::read::nested::{UUID, logical_type};
@@ -17,14 +18,13 @@ const JSON: DataType = DataType::LargeUtf8;
 const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 
 /// The name of a file's column, and how much of that is the name of its outermost field.
-pub(crate) type FileColumn<'a> = (&'a String, usize);
+pub(crate) type Source<'a> = (&'a String, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Format {
     Parquet,
     Csv,
     Json,
-    Debezium,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -53,10 +53,6 @@ pub struct Options {
     /// Add the columns that the table lacks, and leave NULL those that a file lacks
     #[arg(long)]
     pub merge_schema: bool,
-    /// Of an Excel workbook that has several, the sheet to load
-    #[arg(long, value_name = "NAME")]
-    #[serde(default)]
-    pub sheet: Option<String>,
     /// Make no columns of folders named like year=2026
     #[arg(long)]
     pub ignore_folders: bool,
@@ -75,18 +71,6 @@ pub struct Options {
     #[command(flatten)]
     #[serde(default)]
     pub text: TextOptions,
-    /// A field of the `source` of Debezium's records that is to be a column. Only a client reads those records.
-    #[arg(skip)]
-    #[serde(skip)]
-    pub source_field: Option<String>,
-    /// The table's primary key, which such a record may change.
-    #[arg(skip)]
-    #[serde(skip)]
-    pub primary_key: Vec<String>,
-    /// Whether a coordinator reads the file for a user, so that it must be small once unpacked.
-    #[arg(skip)]
-    #[serde(skip)]
-    pub is_upload: bool,
     /// A name in a flag, and a column that it does not mean though it [`covers`] that.
     #[arg(skip)]
     #[serde(default)]
@@ -170,34 +154,31 @@ impl Options {
         if let Some(fields) = stored.as_object_mut().filter(|_| self.text == TextOptions::default()) {
             fields.shift_remove("text");
         }
-        if let Some(fields) = stored.as_object_mut().filter(|_| self.sheet.is_none()) {
-            fields.shift_remove("sheet");
-        }
         stored
     }
 
     /// Each item has the columns of one file.
-    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<FileColumn<'a>>>) {
+    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<Source<'a>>>) {
         let spared = BTreeSet::from_iter(files.flat_map(|columns| self.namesakes(&columns)));
         self.spared = spared.into_iter().collect();
     }
 
     /// For a file that may not have been looked at.
-    pub(crate) fn require_spared(&self, columns: &[FileColumn]) -> Result<()> {
+    pub(crate) fn require_spared(&self, columns: &[Source]) -> Result<()> {
         let Some((named, column)) = self.namesakes(columns).into_iter().find(|it| !self.spared.contains(it))
         else {
             return Ok(());
         };
         let advice = "load such files apart from the others";
         Err(Error::user(
-            Code::UnforeseenValue,
+            UNFORESEEN,
             format!("it has a column {column:?}, which {named:?} does not mean; {advice}"),
         ))
     }
 
     /// A name that is exactly that of a file's column means no other column of that file: `ID` does not mean `id`. And
     /// `price` means `price.1` only if that is a field of a struct.
-    fn namesakes(&self, columns: &[FileColumn]) -> Vec<(String, String)> {
+    fn namesakes(&self, columns: &[Source]) -> Vec<(String, String)> {
         let renamed = self.rename.iter().map(|(old, _)| old);
         let mut namesakes = Vec::new();
         for named in
@@ -242,11 +223,8 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
-        self.named_type(target).map(|named| match named {
-            DataType::Timestamp(..) => &crate::read::values::TIMESTAMP,
-            _ if [JSON, TIME, UUID].contains(named) => &DataType::Utf8View,
-            _ => named,
-        })
+        self.named_type(target)
+            .map(|named| if [JSON, TIME, UUID].contains(named) { &DataType::Utf8View } else { named })
     }
 
     pub(crate) fn logical_type_of(&self, target: &str) -> Option<LogicalType> {
@@ -279,8 +257,7 @@ pub(crate) fn is_inside(outer: &str, column: &str) -> bool {
 
 fn pair(text: &str) -> Result<(String, String)> {
     let parts = text.rsplit_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
-    let (name, value) =
-        parts.ok_or_else(|| Error::user(Code::BadRequest, "it needs an = between two names"))?;
+    let (name, value) = parts.ok_or_else(|| Error::user("bad_request", "it needs an = between two names"))?;
     Ok((name.into(), value.into()))
 }
 
@@ -291,9 +268,6 @@ fn typed(text: &str) -> Result<(String, DataType)> {
         Some(LogicalType::Json) => JSON,
         Some(LogicalType::Time) => TIME,
         Some(LogicalType::Uuid) => UUID,
-        Some(LogicalType::Instant) => {
-            DataType::Timestamp(arrow::datatypes::TimeUnit::Microsecond, Some("UTC".into()))
-        }
         _ => column.data_type().clone(),
     };
     Ok((name, named))
@@ -302,7 +276,7 @@ fn typed(text: &str) -> Result<(String, DataType)> {
 fn encoding(label: &str) -> Result<String> {
     let known = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
     let unknown =
-        || Error::user(Code::BadRequest, "it must be an encoding's name, such as windows-1252 or utf-16le");
+        || Error::user("bad_request", "it must be an encoding's name, such as windows-1252 or utf-16le");
     known.map(|it| it.name().into()).ok_or_else(unknown)
 }
 
@@ -310,6 +284,6 @@ fn one_byte(text: &str) -> Result<u8> {
     match text.as_bytes() {
         br"\t" => Ok(b'\t'),
         &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
-        _ => Err(Error::user(Code::BadRequest, "it must be one ASCII character, and not a quote")),
+        _ => Err(Error::user("bad_request", "it must be one ASCII character, and not a quote")),
     }
 }

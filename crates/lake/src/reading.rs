@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::Scalar;
-use ballpark_storage::{ColumnDefault, LogicalType, canonicalize, stored_field};
+use ballpark_storage::{LogicalType, canonicalize, stored_field};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,7 @@ use crate::list::Declared;
 use crate::options::is_inside;
 use crate::read::notation::Notation;
 use crate::read::values;
-use crate::survey::VersionCheck;
-use crate::{File, Options};
+use crate::{File, Options, UNFORESEEN};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
@@ -35,25 +34,16 @@ pub(crate) struct Column {
     pub name: String,
     pub data_type: DataType,
     pub logical_type: Option<LogicalType>,
-    /// That of a table's column which a file may leave out.
-    pub default: Option<ColumnDefault>,
     pub origin: Origin,
     /// Texts that mean NULL.
     pub nulls: Vec<String>,
     #[serde(default)]
     pub notation: Notation,
-    #[serde(default)]
-    pub version_check: Option<VersionCheck>,
 }
 
 impl Column {
     pub fn field(&self) -> Field {
         stored_field(&self.name, self.data_type.clone(), self.logical_type)
-    }
-
-    /// Its values in rows that leave it out.
-    pub fn omitted(&self, rows: usize) -> Result<ArrayRef> {
-        self.default.as_ref().unwrap_or(&ColumnDefault::NULL).values(&self.data_type, rows)
     }
 }
 
@@ -88,7 +78,7 @@ impl Reading {
             let known = self.columns.iter().take(self.stored).map(|column| &column.name).join(", ");
             let advice = format!("add it with --merge-schema, or leave it out with --skip {name}");
             Error::user(
-                Code::UnforeseenValue,
+                UNFORESEEN,
                 format!("column {target:?} is not in the table, which has {known}; {advice}"),
             )
         };
@@ -111,7 +101,7 @@ impl Reading {
         let columns: Vec<_> = names.iter().map(|name| self.column_for(name)).try_collect()?;
         if let Some(&twice) = columns.iter().flatten().duplicates().next() {
             let message = format!("two columns are named {:?}; rename one", self.columns[twice].name);
-            return Err(Error::user(Code::BadSchema, message));
+            return Err(Error::user("bad_schema", message));
         }
         Ok(columns)
     }
@@ -120,15 +110,13 @@ impl Reading {
     pub(crate) fn bind_all(&self, names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
         let bound = self.bind(names)?;
         let constants = self.bind(&file.constants.iter().map(|(name, _)| name.clone()).collect_vec())?;
-        let is_missing = |&column: &usize| {
-            self.columns[column].default.is_none() && !bound.iter().chain(&constants).contains(&Some(column))
-        };
+        let is_missing = |column: &usize| !bound.iter().chain(&constants).contains(&Some(*column));
         match (0..self.columns.len()).find(is_missing) {
             Some(missing) if !self.options.merge_schema && self.declared.is_none() => {
                 let (name, has) = (&self.columns[missing].name, names.join(", "));
                 let advice = "give --merge-schema to leave it NULL";
                 let message = format!("the table's column {name:?} is missing; the file has {has}; {advice}");
-                Err(Error::user(Code::SchemaMismatch, message))
+                Err(Error::user("schema_mismatch", message))
             }
             _ => Ok(bound),
         }
@@ -184,7 +172,7 @@ impl Assembly {
                     let advice = "give --ignore-folders to believe the file";
                     let message =
                         format!("column {name:?} has another value in the name of a folder; {advice}");
-                    return Err(Error::user(Code::BadValue, message));
+                    return Err(Error::user("bad_value", message));
                 }
             }
         }
@@ -193,7 +181,7 @@ impl Assembly {
         let complete = |(values, column): (Option<ArrayRef>, &Column)| match values {
             Some(values) => canonicalize(values, column.logical_type)
                 .map_err(|error| error.during(format_args!("column {:?}", column.name))),
-            None => column.omitted(rows),
+            None => Ok(new_null_array(&column.data_type, rows)),
         };
         let columns: Vec<_> = columns.into_iter().zip(&self.reading.columns).map(complete).try_collect()?;
         let stored = columns[..self.schema.fields().len()].to_vec();

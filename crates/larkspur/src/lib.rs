@@ -6,7 +6,6 @@ mod analysts;
 mod bench;
 mod data;
 mod draw;
-mod exploring;
 mod faults;
 mod files;
 mod mix;

@@ -8,7 +8,6 @@
 //! memory fails first, and small ones carry on. Deliberately not done: counting allocations, which would tax
 //! every one of them and still not see the other programs on the machine.
 
-mod allocator;
 mod cgroup;
 mod columns;
 mod overseer;
@@ -20,12 +19,14 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
-pub use self::allocator::{Allocator, PeakGrowth, reusing_buffers};
 pub use self::columns::{compact, rows_within, shown_bytes};
 pub use self::overseer::{Overseer, carry_on, oversee_thread, overseen};
 pub use self::system::held;
+
+/// The code of the error for a query that needs more memory than it may have.
+pub const OUT_OF_MEMORY: &str = "out_of_memory";
 
 /// Work that handles less than this costs no look at the system, and work that adds less is never refused.
 /// On a small node both are smaller, since every thread may be doing the same.
@@ -47,7 +48,6 @@ static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new())
 static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
 static LARGE_WORK: Mutex<Option<Instant>> = Mutex::new(None);
 static PASSING_WORK: AtomicUsize = AtomicUsize::new(0);
-static WORKS_BEGUN: AtomicUsize = AtomicUsize::new(0);
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -76,12 +76,6 @@ pub fn is_plentiful() -> bool {
 /// Whether the node is into the reserve that is kept for what nobody asks for.
 pub fn is_nearly_full() -> bool {
     free(held_once_tidy()) < needed(total(), 0, 0)
-}
-
-/// Whether so many bytes, and their copies, would leave that reserve alone. Unlike [`afford`], it takes nothing for a trifle.
-pub fn has_room_for(bytes: usize) -> bool {
-    let fits = |held: usize| free(held) >= needed(total(), 0, bytes);
-    fits(held().unwrap_or(0)) || fits(held_once_tidy())
 }
 
 /// The bytes that this process could have, were it to hold none.
@@ -126,12 +120,6 @@ fn note_large_work() {
 /// What this thread does from now on is another piece of work.
 pub fn begin_work() {
     WORK.take();
-    WORKS_BEGUN.fetch_add(1, Relaxed);
-}
-
-/// How often any thread has called [`begin_work`].
-pub fn works_begun() -> usize {
-    WORKS_BEGUN.load(Relaxed)
 }
 
 /// Fails unless this thread's work is still wanted, and can go on to make about so many more bytes.
@@ -169,7 +157,7 @@ impl Watch {
 
 pub fn shortage() -> Error {
     let advice = "filter more rows out, or group by fewer or shorter values";
-    Error::user(Code::OutOfMemory, format!("the query needs more memory than a node has left; {advice}"))
+    Error::user(OUT_OF_MEMORY, format!("the query needs more memory than a node has left; {advice}"))
 }
 
 /// Threads that ask together all see the same free memory, since none has yet made what it asked for. So what

@@ -4,15 +4,14 @@ use ballpark_error::Result;
 use ballpark_sql::{Planned, Typed, dialect};
 use datafusion::logical_expr::LogicalPlan;
 
-use crate::{Avoided, ExactPlan, OnlinePlan, online, values};
+use crate::{ExactPlan, OnlinePlan, Source, online};
 
 /// Plans a query as one aggregation over a graph of joins, if it is that.
-pub fn online(query: &Typed, avoided: &Avoided) -> Result<Planned<OnlinePlan>> {
-    let simplified = values::as_lookups(query.simplified()?)?;
+pub fn online(query: &Typed, avoided: &[Source]) -> Result<Planned<OnlinePlan>> {
+    let simplified = query.simplified()?;
     match online::plan(&simplified, &query.inputs, query.schema(), query.snapshot, avoided) {
         Ok((mut plan, why)) => {
-            plan.second_pass =
-                why.map(|why| exact(query, why)?.widened(query.snapshot, avoided)).transpose()?;
+            plan.second_pass = why.map(|why| exact(query, why)).transpose()?;
             if let Some(partners) = plan.finish.unmatched.as_ref().and_then(|it| it.listable_without) {
                 let listing = query.with(online::key_listing::plan(&simplified, partners)?);
                 plan.key_listing = Some(exact(&listing, "it lists the keys of a left join")?);
@@ -43,7 +42,6 @@ fn exact_as(query: &Typed, optimized: LogicalPlan, reason: &str) -> Result<Exact
         segments,
         schema: query.schema(),
         given: Vec::new(),
-        edges: Vec::new(),
         wants_a_projection: false,
     })
 }

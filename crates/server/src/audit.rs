@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Profile, Update};
-use ballpark_error::{Code, Error, Result};
+use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Update};
+use ballpark_error::{Error, Result};
 
 use crate::gateway::Gateway;
 
@@ -14,7 +14,6 @@ const USABLE: f64 = 0.01;
 pub struct Audit {
     coordinator: Arc<Coordinator>,
     began: Instant,
-    profile: Option<Profile>,
     pub entry: HistoryEntry,
     /// That of a statement, until its outcome is known.
     pub unfinished: Option<Cancellation>,
@@ -26,13 +25,7 @@ impl Gateway {
             outcome: "cancelled".into(),
             ..HistoryEntry::new(&caller.name, action, statement)
         };
-        Audit {
-            coordinator: self.coordinator.clone(),
-            began: Instant::now(),
-            profile: None,
-            entry,
-            unfinished: None,
-        }
+        Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry, unfinished: None }
     }
 }
 
@@ -43,12 +36,11 @@ impl Audit {
 
     pub fn refused(&mut self, error: &Error) {
         self.unfinished = None;
-        self.entry.outcome = if error.code == Code::Forbidden { "forbidden" } else { "failed" }.into();
+        self.entry.outcome = if error.code == "forbidden" { "forbidden" } else { "failed" }.into();
         self.entry.error = Some(error.to_string());
     }
 
     pub fn note(&mut self, update: &Update) {
-        self.profile.get_or_insert_with(|| update.profile.clone());
         let entry = &mut self.entry;
         entry.query_id.get_or_insert_with(|| update.query_id.clone());
         (entry.rows_read, entry.bytes_moved) =
@@ -68,10 +60,7 @@ impl Drop for Audit {
     fn drop(&mut self) {
         if self.unfinished.as_ref().is_some_and(|statement| !statement.cancel()) {
             let message = "its client left during the commit, so it may have taken effect";
-            self.refused(&Error::transient(Code::OutcomeUnknown, message));
-        }
-        if let Some(profile) = &self.profile {
-            profile.record_in(&mut self.entry, &self.coordinator.catalog.known());
+            self.refused(&Error::transient("outcome_unknown", message));
         }
         let elapsed_ms = self.began.elapsed().as_millis() as u64;
         self.coordinator.record(HistoryEntry { elapsed_ms, ..std::mem::take(&mut self.entry) });

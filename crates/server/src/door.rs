@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -103,10 +103,7 @@ impl Held {
         if all > most {
             let what =
                 format!("{}'s requests and prepared statements hold {} MiB here", self.user, most >> 20);
-            return Err(Error::transient(
-                Code::Overloaded,
-                format!("{what}; send fewer at once, or close some"),
-            ));
+            return Err(Error::transient("overloaded", format!("{what}; send fewer at once, or close some")));
         }
         match all {
             0 => held.remove(&self.user),
@@ -141,7 +138,7 @@ impl Unfetched {
         let before = all.get(&self.user).copied().unwrap_or(0);
         if bytes > self.bytes && before > most {
             let what = format!("{}'s cursors hold over {} MiB of rows here", self.user, most >> 20);
-            return Err(Error::transient(Code::Overloaded, format!("{what}; fetch those, or close some")));
+            return Err(Error::transient("overloaded", format!("{what}; fetch those, or close some")));
         }
         match before - self.bytes + bytes {
             0 => all.remove(&self.user),
@@ -223,9 +220,8 @@ impl Visitor {
         if self.door.is_closing() {
             return Err(stopping());
         }
-        let full = |what| {
-            Error::transient(Code::Overloaded, format!("{what}; close some, or try another coordinator"))
-        };
+        let full =
+            |what| Error::transient("overloaded", format!("{what}; close some, or try another coordinator"));
         let mut by_user = by_user.lock();
         let own = by_user.get(user).copied().unwrap_or(0);
         if own >= FEW_PLACES && MAX_GUESTS as usize - places.available_permits() >= *crowd {
@@ -306,7 +302,7 @@ impl Drop for Visitor {
 }
 
 fn stopping() -> Error {
-    Error::transient(Code::Stopping, "this coordinator is stopping; connect to another, or again shortly")
+    Error::transient("stopping", "this coordinator is stopping; connect to another, or again shortly")
 }
 
 impl Strangers {
@@ -374,7 +370,7 @@ mod tests {
         };
         let mut guests: Vec<_> = (0..).map_while(guest).collect();
         assert_eq!(guests.len(), MAX_GUESTS as usize);
-        assert_eq!(door.arrive(HERE.into()).welcome("ada", "").unwrap_err().code.as_str(), "overloaded");
+        assert_eq!(door.arrive(HERE.into()).welcome("ada", "").unwrap_err().code, "overloaded");
         guests.pop();
         assert!(guest(0).is_some());
     }

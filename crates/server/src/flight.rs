@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{Array, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -23,7 +23,7 @@ use arrow_flight::{
     Action, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket,
 };
 use ballpark_cluster::Caller;
-use ballpark_error::{Code, Error, Kind};
+use ballpark_error::{Error, Kind};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -32,15 +32,16 @@ use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataMap;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::{Request, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
+use crate::earshot::Earshot;
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
-use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, SETTINGS};
 use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
 use crate::{ipc, text};
 
 const CATALOG: &str = "ballpark";
+const SCHEMA: &str = "public";
 
 type Info = Result<Response<FlightInfo>, Status>;
 type Rows = Result<Response<BoxStream<'static, Result<FlightData, Status>>>, Status>;
@@ -112,11 +113,11 @@ impl Flight {
     }
 
     async fn run(&self, sql: &str, request: Request<()>) -> Result<Whole, Status> {
-        let (headers, liveness) = (request.metadata(), request.extensions().get::<ClientLiveness>().cloned());
-        let liveness = liveness.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
+        let (headers, earshot) = (request.metadata(), request.extensions().get::<Earshot>().cloned());
+        let earshot = earshot.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
         let caller = self.caller(headers)?;
         self.0
-            .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, liveness)
+            .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, earshot)
             .await
             .map_err(status)
     }
@@ -166,26 +167,18 @@ impl FlightSqlService for Flight {
         request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
         self.check(&action.query, request.metadata())?;
-        let (sql, headers) = (&action.query, request.metadata());
-        let types = self.0.parameter_types(sql, &self.caller(headers)?).await.map_err(status)?;
-        let types = Vec::from_iter(types.into_iter().map(|it| Some(it?.data_type)));
-        let null =
-            |of: &Option<DataType>| Some(text::literal(None, Some(&ballpark_sql::type_name(of.as_ref()?))));
-        // The columns may depend on the type of a parameter, or even on its value. They are then told with the answer.
-        let columns = match types.iter().map(null).collect::<Option<Vec<_>>>() {
-            _ if types.is_empty() => Some(self.describe(sql, headers).await?),
-            Some(nulls) => self.describe(&text::bind(sql, &nulls).map_err(status)?, headers).await.ok(),
-            None => None,
-        };
-        let field = |(number, of): (usize, &Option<DataType>)| {
-            Field::new(format!("${number}"), of.as_ref().map_or(DataType::Null, widely_known), true)
-        };
-        let parameter_schema = as_ipc(&Schema::new(Vec::from_iter((1..).zip(&types).map(field))))?;
-        let dataset_schema = columns.as_deref().map(as_ipc).transpose()?.unwrap_or_default();
+        // With parameters, the columns are known only once their values are.
+        let mut dataset_schema = Bytes::new();
+        if text::parameter_count(&action.query) == 0 {
+            let schema = self.describe(&action.query, request.metadata()).await?;
+            IpcMessage(dataset_schema) = SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
+                .try_into()
+                .map_err(status::<arrow::error::ArrowError>)?;
+        }
         Ok(sql::ActionCreatePreparedStatementResult {
             prepared_statement_handle: Prepared { sql: action.query, literals: Vec::new() }.handle(),
             dataset_schema,
-            parameter_schema,
+            ..Default::default()
         })
     }
 
@@ -241,13 +234,9 @@ impl FlightSqlService for Flight {
         self.info(&command.clone().into_builder().schema(), command, request)
     }
 
-    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, request: Request<Ticket>) -> Rows {
+    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
-        for schema in
-            self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.namespaces.keys()
-        {
-            listing.append(CATALOG, schema);
-        }
+        listing.append(CATALOG, SCHEMA);
         Ok(list(listing.build()?))
     }
 
@@ -257,13 +246,13 @@ impl FlightSqlService for Flight {
 
     async fn do_get_tables(&self, command: sql::CommandGetTables, request: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
-        for table in self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.relations {
+        for table in self.0.relations(&self.caller(request.metadata())?).await.map_err(status)? {
             let fields = table.schema.fields().iter();
             let fields =
                 fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
             listing.append(
                 CATALOG,
-                &table.namespace,
+                SCHEMA,
                 &table.name,
                 if table.is_view { "VIEW" } else { "TABLE" },
                 &Schema::new(fields.collect::<Vec<_>>()),
@@ -283,11 +272,6 @@ impl FlightSqlService for Flight {
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
 }
 
-fn as_ipc(schema: &Schema) -> Result<Bytes, Status> {
-    let message = IpcMessage::try_from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()));
-    Ok(message.map_err(status)?.0)
-}
-
 fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Status> {
     let set = |precision: Precision, name: &&str| match headers.get(format!("ballpark-{name}")) {
         Some(value) => precision.with(name, value.to_str().unwrap_or_default()),
@@ -303,7 +287,7 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
     while let Some(FlightData { data_header, data_body, .. }) = upload.try_next().await? {
         bytes += data_header.len() + data_body.len();
         if bytes > 4 * MAX_SQL_BYTES {
-            return Err(status(Error::user(Code::TooLarge, "these parameters are too long")));
+            return Err(status(Error::user("too_large", "these parameters are too long")));
         }
         match &schema {
             _ if data_header.is_empty() => {}
@@ -351,9 +335,7 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         }
         kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_sql::type_name(kind)),
         kind if kind.is_string() || kind.is_null() => None,
-        kind => {
-            return Err(Error::user(Code::Unsupported, format!("a parameter cannot be of the type {kind}")));
-        }
+        kind => return Err(Error::user("unsupported", format!("a parameter cannot be of the type {kind}"))),
     };
     let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose()?;
     Ok(text::literal(text.as_deref(), sql_type.as_deref()))
@@ -386,18 +368,18 @@ fn server_facts() -> SqlInfoData {
 
 fn status<E: Into<Error>>(error: E) -> Status {
     let Error { kind, code, message } = error.into();
-    let code = match (kind, code) {
-        (_, Code::Unauthenticated) => tonic::Code::Unauthenticated,
-        (_, Code::Forbidden) => tonic::Code::PermissionDenied,
-        (_, Code::Cancelled) => tonic::Code::Cancelled,
+    let code = match (kind, code.as_str()) {
+        (_, "unauthenticated") => Code::Unauthenticated,
+        (_, "forbidden") => Code::PermissionDenied,
+        (_, "cancelled") => Code::Cancelled,
         // A client may be set to repeat a call that was `Unavailable`.
-        (_, Code::OutcomeUnknown | Code::CatalogFull) => tonic::Code::Unknown,
-        (_, Code::Timeout) => tonic::Code::DeadlineExceeded,
-        (_, Code::UnknownTable) => tonic::Code::NotFound,
-        (_, Code::Overloaded | Code::TooLarge | Code::TooManyQueries) => tonic::Code::ResourceExhausted,
-        (Kind::User, _) => tonic::Code::InvalidArgument,
-        (Kind::Transient, _) => tonic::Code::Unavailable,
-        (Kind::Bug, _) => tonic::Code::Internal,
+        (_, "outcome_unknown" | "catalog_full") => Code::Unknown,
+        (_, "timeout") => Code::DeadlineExceeded,
+        (_, "unknown_table") => Code::NotFound,
+        (_, "overloaded" | "too_large" | "too_many_queries") => Code::ResourceExhausted,
+        (Kind::User, _) => Code::InvalidArgument,
+        (Kind::Transient, _) => Code::Unavailable,
+        (Kind::Bug, _) => Code::Internal,
     };
     Status::new(code, message)
 }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{QUERY_HISTORY, Setting};
-use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Rows, Update};
-use ballpark_error::{Code, Error, Result};
+use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Role, Rows, Update};
+use ballpark_error::{Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use crate::door::{Door, Visitor};
-use crate::liveness::ClientLiveness;
+use crate::earshot::Earshot;
 use crate::metrics::Metrics;
 use crate::oidc::Oidc;
 use crate::precision::Precision;
@@ -80,16 +80,11 @@ impl Gateway {
         Ok(caller)
     }
 
-    /// Of a table that a request names by one text, such as `private.bids`.
-    pub fn stored_name(&self, text: &str, caller: &Caller) -> String {
-        let known = self.coordinator.catalog.known();
-        caller.sight_of(&known, &known).stored_name_of(text)
-    }
-
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
+        caller.require(Role::Loader, "load")?;
         let latest = self.coordinator.snapshot_to_read(false).await?;
         caller.require_not_shut_out(&latest.access)?;
-        caller.require_load(table, &latest)
+        ballpark_sql::require_writable(table, &caller.sight_of(&latest, &latest))
     }
 
     /// What holds for the caller until a connection or a request says otherwise.
@@ -121,16 +116,16 @@ impl Gateway {
         &self,
         mut request: QueryRequest,
         caller: &Caller,
-        liveness: ClientLiveness,
+        earshot: Earshot,
     ) -> Result<BoxStream<'static, Update>> {
         let mut audit =
             self.audit(caller, if request.resume.is_some() { "resume" } else { "query" }, &request.sql);
-        audit.entry.client = liveness.address();
+        audit.entry.client = earshot.address();
         audit.unfinished = Some(request.cancellation.get_or_insert_default().clone());
         let starting = async {
             check_length(&request.sql)?;
             let is_whole = request.resume.is_some() || self.gather_history_for(&request.sql, caller).await;
-            Ok((self.coordinator.query(request, caller, move || liveness.has_client()).await?, is_whole))
+            Ok((self.coordinator.query(request, caller, move || earshot.has_client()).await?, is_whole))
         };
         let (updates, is_whole) = starting.await.inspect_err(|error| {
             self.metrics.refused(error);
@@ -179,7 +174,7 @@ pub fn check_sql(sql: &str) -> Result<()> {
 
 pub fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_SQL_BYTES {
-        return Err(Error::user(Code::TooLarge, format!("SQL is limited to {MAX_SQL_BYTES} bytes")));
+        return Err(Error::user("too_large", format!("SQL is limited to {MAX_SQL_BYTES} bytes")));
     }
     Ok(())
 }

@@ -7,14 +7,13 @@
 
 mod audit;
 mod cells;
-mod delimited;
 mod door;
+mod earshot;
 mod flight;
 mod gateway;
 mod http;
 mod ipc;
 mod listen;
-mod liveness;
 mod metrics;
 mod oidc;
 mod postgres;
@@ -23,7 +22,6 @@ mod relations;
 mod seal;
 mod status;
 mod text;
-mod tls;
 mod tokens;
 mod uptake;
 mod weight;
@@ -32,11 +30,10 @@ mod wrapper;
 
 pub use ballpark_cluster::Role;
 pub use cells::csv_line;
-pub use http::{Export, FILES_KEY, GiveUp, ImportLine, ImportRequest, Sources};
-pub use listen::serve;
+pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
+pub use listen::{Tls, serve};
 pub use oidc::OidcOptions;
 pub use seal::Seal;
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
 pub use text::{only_reads, parse_share, statements, tokens};
-pub use tls::Tls;
 pub use tokens::{Tokens, parse_role};

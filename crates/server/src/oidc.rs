@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ballpark_catalog::Access;
 use ballpark_cluster::{Caller, Role};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
@@ -73,13 +73,12 @@ struct Discovery {
     authorization_endpoint: String,
     token_endpoint: String,
     jwks_uri: String,
-    userinfo_endpoint: Option<String>,
 }
 
 impl Oidc {
     pub fn new(options: OidcOptions) -> Result<Self> {
         let unusable =
-            |error| Error::user(Code::BadSettings, format!("cannot reach out to the provider: {error}"));
+            |error| Error::user("bad_settings", format!("cannot reach out to the provider: {error}"));
         require_tls(&options.issuer)?;
         let mut http =
             reqwest::Client::builder().timeout(PROVIDER_WITHIN).redirect(reqwest::redirect::Policy::none());
@@ -117,23 +116,9 @@ impl Oidc {
         let attempt = self.open::<Attempt>("attempt", cookie).filter(|attempt| attempt.state == state);
         let attempt =
             attempt.ok_or_else(|| refused("this browser began no such sign-in, or began it too long ago"))?;
-        let provider = self.discover().await?;
-        let tokens = self.redeem(code, &attempt, &provider).await?;
-        let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
-        let mut claims = self.verify(token, &provider).await?;
+        let claims = self.redeem(code, &attempt).await?;
         if claims["nonce"] != attempt.nonce.as_str() {
             return Err(refused("the provider's answer is for another sign-in"));
-        }
-        // A provider may keep all but the subject out of its ID tokens.
-        let (name, groups) = (&claims[&self.options.name_claim], &claims[&self.options.groups_claim]);
-        if (name.is_null() || groups.is_null())
-            && let Some((url, token)) =
-                provider.userinfo_endpoint.as_ref().zip(tokens["access_token"].as_str())
-        {
-            match async { ask(self.http.get(require_tls(url)?).bearer_auth(token)).await }.await {
-                Err(error) if !name.is_null() => tracing::warn!(%error, "a user signs in without groups"),
-                info => add_user_info(&mut claims, info?)?,
-            }
         }
         Ok(claims)
     }
@@ -151,10 +136,7 @@ impl Oidc {
         let is_named = self.options.roles.iter().any(|(to, _)| to.strip_prefix("user:") == Some(name));
         if caller.needs_prefix && !is_named && tokens.user(name)?.is_some() {
             let advice = format!("if that is you, ask for user:{name} to be named in --oidc-role");
-            return Err(Error::user(
-                Code::Forbidden,
-                format!("{name} is the name of a token's user; {advice}"),
-            ));
+            return Err(Error::user("forbidden", format!("{name} is the name of a token's user; {advice}")));
         }
         // A group that somebody has named after a token's user must not have that user's grants.
         let is_only_a_user =
@@ -168,7 +150,7 @@ impl Oidc {
         }
         match sign(&caller)? {
             session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
-            _ => Err(Error::user(Code::TooLarge, "you are in too many groups; have the provider send fewer")),
+            _ => Err(Error::user("too_large", "you are in too many groups; have the provider send fewer")),
         }
     }
 
@@ -183,11 +165,10 @@ impl Oidc {
         self.options.roles.iter().any(|(to, _)| is_it(to))
     }
 
-    /// The tokens that the code is good for.
-    async fn redeem(&self, code: &str, attempt: &Attempt, provider: &Discovery) -> Result<Value> {
-        let OidcOptions { client_id, client_secret, .. } = &self.options;
-        // OAuth has both parts encoded as in a form, unlike HTTP's own Basic scheme.
-        let encoded = |text: &str| String::from_iter(url::form_urlencoded::byte_serialize(text.as_bytes()));
+    /// The claims of the ID token that the code is good for.
+    async fn redeem(&self, code: &str, attempt: &Attempt) -> Result<Value> {
+        let (provider, OidcOptions { client_id, client_secret, .. }) =
+            (self.discover().await?, &self.options);
         let mut form = vec![
             ("grant_type", "authorization_code"),
             ("code", code),
@@ -196,20 +177,16 @@ impl Oidc {
         ];
         let mut request = self.http.post(require_tls(&provider.token_endpoint)?);
         match client_secret {
-            Some(secret) => request = request.basic_auth(encoded(client_id), Some(encoded(secret))),
+            Some(secret) => request = request.basic_auth(client_id, Some(secret)),
             None => form.push(("client_id", client_id)),
         }
-        ask(request.form(&form)).await
-    }
+        let tokens: Value = ask(request.form(&form)).await?;
+        let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
 
-    /// The claims of an ID token.
-    async fn verify(&self, token: &str, provider: &Discovery) -> Result<Value> {
-        let client_id = &self.options.client_id;
         let invalid = |error| refused(&format!("the provider's ID token is not valid ({error})"));
         let header = jsonwebtoken::decode_header(token).map_err(invalid)?;
         let mut validation = Validation::new(header.alg);
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
-        validation.validate_nbf = true;
         validation.set_issuer(&[&provider.issuer]);
         validation.set_audience(&[client_id]);
         let published: Value = ask(self.http.get(require_tls(&provider.jwks_uri)?)).await?;
@@ -223,11 +200,7 @@ impl Oidc {
                 outcome = decoded.map(|decoded| decoded.claims).map_err(invalid);
             }
         }
-        let claims: Value = outcome?;
-        if !claims["azp"].is_null() && claims["azp"] != **client_id {
-            return Err(refused("the provider's ID token was issued to another client"));
-        }
-        Ok(claims)
+        outcome
     }
 
     async fn discover(&self) -> Result<Discovery> {
@@ -274,7 +247,7 @@ impl OidcOptions {
                 let advice =
                     "if its users cannot choose their addresses, the coordinators need --oidc-trust-email";
                 Err(Error::user(
-                    Code::Unauthenticated,
+                    "unauthenticated",
                     format!("the provider does not say that it has verified {name}; {advice}"),
                 ))
             }
@@ -292,27 +265,10 @@ impl OidcOptions {
         let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
         let role = role.ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
-            Error::user(Code::Forbidden, format!("{name} has no role here; {advice}"))
+            Error::user("forbidden", format!("{name} has no role here; {advice}"))
         })?;
         Ok(Caller { role, ..caller })
     }
-}
-
-/// Adds the claims that the ID token lacks.
-fn add_user_info(claims: &mut Value, info: Value) -> Result<()> {
-    if info["sub"] != claims["sub"] {
-        return Err(refused("the provider's UserInfo is of another user"));
-    }
-    // Each source's word that an address is verified holds only for its own address.
-    if claims["email"].is_null() || claims["email"] == info["email"] && claims["email_verified"].is_null() {
-        claims["email_verified"] = info["email_verified"].clone();
-    }
-    let (Value::Object(claims), Value::Object(info)) = (claims, info) else { return Ok(()) };
-    claims.retain(|_, value| !value.is_null());
-    for (name, value) in info.into_iter().filter(|(name, _)| name != "email_verified") {
-        claims.entry(name).or_insert(value);
-    }
-    Ok(())
 }
 
 /// Nobody here knows all the provider's groups, so any name but an address could be one.
@@ -322,7 +278,7 @@ fn from_provider(caller: Caller) -> Caller {
 
 async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
     let away =
-        |error: reqwest::Error| Error::transient(Code::Unavailable, format!("the provider fails: {error}"));
+        |error: reqwest::Error| Error::transient("unavailable", format!("the provider fails: {error}"));
     let reply = request.send().await.map_err(away)?;
     if reply.status().is_client_error() {
         let (status, complaint) = (reply.status(), reply.json::<Value>().await.unwrap_or_default());
@@ -335,10 +291,10 @@ fn require_tls(url: &str) -> Result<Url> {
     let is_safe = |url: &Url| {
         url.scheme() == "https" || matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
     };
-    let unsafe_url = || Error::user(Code::BadSettings, format!("the provider needs an https URL, not {url}"));
+    let unsafe_url = || Error::user("bad_settings", format!("the provider needs an https URL, not {url}"));
     Url::parse(url).ok().filter(is_safe).ok_or_else(unsafe_url)
 }
 
 fn refused(why: &str) -> Error {
-    Error::user(Code::Unauthenticated, format!("{why}; sign in again"))
+    Error::user("unauthenticated", format!("{why}; sign in again"))
 }

@@ -3,7 +3,7 @@
 //! The same settings come as PostgreSQL's `SET` and start-up options, and as Flight SQL's headers.
 
 use ballpark_cluster::QueryRequest;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_finalize::Largest;
 
 use crate::text::parse_share;
@@ -35,7 +35,7 @@ impl Precision {
             ("confidence", share) => self.confidence = parse_share(share)?,
             ("bounds", "on" | "true") => self.bounds = true,
             ("bounds", "off" | "false") => self.bounds = false,
-            ("bounds", _) => return Err(Error::user(Code::BadRequest, "ballpark.bounds is on or off")),
+            ("bounds", _) => return Err(Error::user("bad_request", "ballpark.bounds is on or off")),
             _ => return Err(unknown_setting(&format!("ballpark.{name}"))),
         }
         Ok(self)
@@ -54,5 +54,5 @@ impl Precision {
 
 pub fn unknown_setting(name: &str) -> Error {
     let known = SETTINGS.map(|known| format!("ballpark.{known}")).join(", ");
-    Error::user(Code::BadRequest, format!("there is no setting {name}; there are {known}"))
+    Error::user("bad_request", format!("there is no setting {name}; there are {known}"))
 }

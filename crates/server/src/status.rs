@@ -4,8 +4,8 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ballpark_catalog::{LogSize, Snapshot, Table, count_zones};
-use ballpark_cluster::{Caller, Coordinator, LayoutStatus, RunningQuery, UpkeepStatus, Usage, layouts};
+use ballpark_catalog::{Snapshot, Table};
+use ballpark_cluster::{Caller, Coordinator, RunningQuery, UpkeepStatus};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -16,8 +16,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Status {
     pub snapshot: u64,
     pub catalog_answers: bool,
-    #[serde(default)]
-    pub catalog_size: Option<LogSize>,
     pub partitions: u32,
     /// The segments from before that number grew, which compaction has yet to split.
     pub segments_to_split: usize,
@@ -26,8 +24,6 @@ pub struct Status {
     pub coordinators: Vec<NodeStatus>,
     pub workers: Vec<NodeStatus>,
     pub tables: Vec<TableStatus>,
-    #[serde(default)]
-    pub layouts: Vec<LayoutStatus>,
     /// What the leader of upkeep has seen on the disks. `None` while no leader answers.
     pub upkeep: Option<UpkeepStatus>,
     /// Those that the caller may see, on every coordinator.
@@ -38,39 +34,27 @@ pub struct Status {
 pub struct NodeStatus {
     pub name: String,
     pub host: String,
-    #[serde(default)]
-    pub zone: Option<String>,
     pub address: String,
     pub up: bool,
     pub retiring: bool,
     pub segments: usize,
     pub bytes: u64,
-    /// `None` if it did not tell in time.
-    #[serde(default)]
-    pub usage: Option<Usage>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TableStatus {
     pub name: String,
     pub columns: Vec<ColumnStatus>,
-    #[serde(default)]
-    pub primary_key: Vec<String>,
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
     pub rows: u64,
     /// Of one copy.
     pub bytes: u64,
     pub segments: usize,
-    #[serde(default)]
-    pub mask_files: usize,
-    /// Segments and mask files that repair has yet to bring up to the wanted copies.
+    /// Segments that repair has yet to bring up to the wanted copies.
     pub short_of_copies: usize,
     /// Those among them with no copy that answers.
     pub unreachable: usize,
-    /// Those whose copies that answer are all in one zone, though the cluster has several.
-    #[serde(default)]
-    pub in_one_zone: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,11 +66,8 @@ pub struct ColumnStatus {
 
 impl Status {
     pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
-        let known = coordinator.catalog.known();
-        let (answers, catalog_size, layouts, latest, upkeep, queries) = tokio::join!(
-            ask_nodes(coordinator, &known),
-            coordinator.catalog.size(PATIENCE),
-            layouts(&coordinator.peers, &known, caller),
+        let (down, latest, upkeep, queries) = tokio::join!(
+            down(coordinator),
             timeout(PATIENCE, coordinator.catalog.latest()),
             timeout(PATIENCE, coordinator.upkeep_status()),
             coordinator.running(caller)
@@ -96,8 +77,7 @@ impl Status {
         let node = |name: &String, address: &String| NodeStatus {
             name: name.clone(),
             address: address.clone(),
-            up: answers.get(address).is_none_or(|answer| answer.is_up),
-            usage: answers.get(address).and_then(|answer| answer.usage),
+            up: !down.contains(address),
             ..NodeStatus::default()
         };
         let mut held = HashMap::<&str, (usize, u64)>::new();
@@ -110,8 +90,8 @@ impl Status {
         }
         let workers = snapshot.workers.values().map(|worker| {
             let (segments, bytes) = held.get(worker.name.as_str()).copied().unwrap_or_default();
-            let (host, zone, retiring) = (worker.host.clone(), worker.zone.clone(), worker.retiring);
-            NodeStatus { host, zone, retiring, segments, bytes, ..node(&worker.name, &worker.address) }
+            let (host, retiring) = (worker.host.clone(), worker.retiring);
+            NodeStatus { host, retiring, segments, bytes, ..node(&worker.name, &worker.address) }
         });
         let workers: Vec<_> = workers.collect();
         let copies = wanted_copies(&snapshot);
@@ -119,8 +99,6 @@ impl Status {
         Self {
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),
-            catalog_size,
-            layouts,
             partitions: snapshot.partitions,
             segments_to_split: snapshot
                 .stored_tables()
@@ -128,11 +106,7 @@ impl Status {
                 .count(),
             copies,
             coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
-            tables: snapshot
-                .tables
-                .values()
-                .map(|table| TableStatus::new(table, &snapshot, &up, copies))
-                .collect(),
+            tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),
             workers,
             upkeep: upkeep.ok().flatten(),
             queries,
@@ -140,28 +114,16 @@ impl Status {
     }
 }
 
-struct Answer {
-    is_up: bool,
-    usage: Option<Usage>,
-}
-
-/// By address. Nodes send no heartbeats, so the only way to know is to ask.
-async fn ask_nodes(Coordinator { peers, .. }: &Coordinator, snapshot: &Snapshot) -> HashMap<String, Answer> {
+/// The addresses that do not answer. Nodes send no heartbeats, so the only way to know is to ask.
+async fn down(Coordinator { catalog, peers, .. }: &Coordinator) -> HashSet<String> {
+    let snapshot = catalog.known();
     let addresses = snapshot.workers.values().map(|worker| &worker.address);
     let asked = addresses.chain(snapshot.coordinators.values()).map(async |address| {
-        if peers.is_silent(address) {
-            return (address.clone(), Answer { is_up: false, usage: None });
-        }
-        let (ping, usage) = tokio::join!(
-            timeout(PATIENCE, peers.ping(address)),
-            timeout(PATIENCE, Usage::of(peers, address))
-        );
-        (
-            address.clone(),
-            Answer { is_up: matches!(ping, Ok(Ok(()))), usage: usage.ok().and_then(Result::ok) },
-        )
+        let answers =
+            !peers.is_silent(address) && matches!(timeout(PATIENCE, peers.ping(address)).await, Ok(Ok(())));
+        (!answers).then(|| address.clone())
     });
-    join_all(asked.collect::<Vec<_>>()).await.into_iter().collect()
+    join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten().collect()
 }
 
 fn wanted_copies(snapshot: &Snapshot) -> usize {
@@ -170,7 +132,7 @@ fn wanted_copies(snapshot: &Snapshot) -> usize {
 }
 
 impl TableStatus {
-    fn new(table: &Table, snapshot: &Snapshot, up: &HashSet<&str>, wanted: usize) -> Self {
+    fn new(table: &Table, up: &HashSet<&str>, wanted: usize) -> Self {
         let name_of = |column| table.schema.field(column).name().clone();
         let columns = table.schema.fields().iter().map(|field| ColumnStatus {
             name: field.name().clone(),
@@ -179,26 +141,18 @@ impl TableStatus {
         let mut status = Self {
             name: table.name.clone(),
             columns: columns.collect(),
-            primary_key: ballpark_storage::key_names(&table.schema),
             shard_key: table.shard_key.map(name_of),
             time_column: table.time_column.map(name_of),
             rows: table.rows(),
             bytes: table.bytes(),
             segments: table.segments.len(),
-            mask_files: table.segments.mask_files().count(),
             short_of_copies: 0,
             unreachable: 0,
-            in_one_zone: 0,
         };
-        let has_zones =
-            count_zones(snapshot.workers.values().filter(|it| it.zone.is_some() && !it.retiring)) > 1;
-        for alike in table.segments.by_holders() {
-            let holders = || alike[0].holders.iter().filter(|holder| up.contains(holder.as_str()));
-            let zones = || count_zones(holders().filter_map(|name| snapshot.workers.get(name)));
-            let count_if = |condition: bool| usize::from(condition) * alike.len();
-            status.short_of_copies += count_if(holders().count() < wanted);
-            status.unreachable += count_if(holders().count() == 0);
-            status.in_one_zone += count_if(has_zones && wanted > 1 && zones() == 1);
+        for stored in table.segments.iter() {
+            let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();
+            status.short_of_copies += usize::from(copies < wanted);
+            status.unreachable += usize::from(copies == 0);
         }
         status
     }

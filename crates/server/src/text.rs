@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
@@ -27,8 +27,7 @@ pub fn statements(script: &str) -> Vec<&str> {
 
 /// Such a statement has an effect and no rows.
 pub fn changes_tables(sql: &str) -> bool {
-    const VERBS: [&str; 10] =
-        ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "MERGE", "TRUNCATE", "GRANT", "REVOKE"];
+    const VERBS: [&str; 8] = ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "GRANT", "REVOKE"];
     VERBS.contains(&verb(sql).as_str())
 }
 
@@ -122,8 +121,8 @@ pub fn bind(sql: &str, values: &[String]) -> Result<String> {
     let (mut bound, mut copied) = (String::new(), 0);
     for (number, place) in parameters(sql) {
         let value = number.checked_sub(1).and_then(|at| values.get(at));
-        let value = value
-            .ok_or_else(|| Error::user(Code::BadRequest, format!("no value was given for ${number}")))?;
+        let value =
+            value.ok_or_else(|| Error::user("bad_request", format!("no value was given for ${number}")))?;
         bound += &format!("{}({value})", &sql[copied..place.start]);
         copied = place.end;
         check_length(&bound)?;
@@ -189,7 +188,7 @@ pub fn parse_share(text: &str) -> Result<f64> {
         None => text.trim().parse(),
     };
     let share = share.ok().filter(|share| *share > 0.0 && *share <= 1.0);
-    share.ok_or_else(|| Error::user(Code::BadRequest, format!("'{text}' is not a share like 1% or 0.01")))
+    share.ok_or_else(|| Error::user("bad_request", format!("'{text}' is not a share like 1% or 0.01")))
 }
 
 /// Which token closes the parenthesis at `open`, if there is one.

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use ballpark_cluster::{Caller, Role};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
@@ -44,7 +44,7 @@ impl Tokens {
         let is_word =
             |word: &str| !(word.is_empty() || word.starts_with('#') || word.contains(char::is_whitespace));
         if !is_word(name) || !groups.iter().all(|group| is_word(group)) {
-            return Err(Error::user(Code::BadRequest, "the name of a token, or of a group, is one word"));
+            return Err(Error::user("bad_request", "the name of a token, or of a group, is one word"));
         }
         let secret = format!("bp_{:032x}", rand::random::<u128>());
         let (role, _) = ROLES.iter().find(|(_, listed)| *listed == role).expect("every role has a name");
@@ -69,9 +69,8 @@ impl Tokens {
         let mut known = self.known.lock();
         self.refresh(&mut known)?;
         let caller = known.callers.get(&hash(secret)).cloned();
-        caller.ok_or_else(|| {
-            Error::user(Code::Unauthenticated, "the token is missing, wrong, expired or revoked")
-        })
+        caller
+            .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
     }
 
     fn refresh(&self, known: &mut Known) -> Result<()> {
@@ -79,10 +78,7 @@ impl Tokens {
             // A file that cannot be read lets nobody in: the edit that broke it may have been a revocation.
             *known = read(&self.path).map_err(|error| {
                 tracing::error!(%error, "no token is accepted until the tokens file is mended");
-                Error::transient(
-                    Code::Unavailable,
-                    "this coordinator cannot read its tokens file; see its log",
-                )
+                Error::transient("unavailable", "this coordinator cannot read its tokens file; see its log")
             })?;
         }
         Ok(())
@@ -91,9 +87,7 @@ impl Tokens {
 
 pub fn parse_role(word: &str) -> Result<Role> {
     let role = ROLES.iter().find(|(name, _)| *name == word).map(|(_, role)| *role);
-    role.ok_or_else(|| {
-        Error::user(Code::BadRequest, format!("a role is reader, loader or admin, not '{word}'"))
-    })
+    role.ok_or_else(|| Error::user("bad_request", format!("a role is reader, loader or admin, not '{word}'")))
 }
 
 fn hash(secret: &str) -> String {
@@ -120,7 +114,7 @@ fn read(path: &Path) -> Result<Known> {
                 callers.insert(hash.to_owned(), Caller { groups, ..Caller::new(name, role) });
             }
             _ => {
-                return Err(Error::user(Code::BadRequest, "expected NAME ROLE HASH, and then any groups")
+                return Err(Error::user("bad_request", "expected NAME ROLE HASH, and then any groups")
                     .during(place()));
             }
         }
@@ -150,7 +144,7 @@ mod tests {
         assert!(!text.contains(&first));
         assert!(tokens.authenticate(&hash(&first)).is_err());
         fs::write(&path, format!("# {text}")).unwrap();
-        assert_eq!(tokens.authenticate(&first).unwrap_err().code.as_str(), "unauthenticated");
+        assert_eq!(tokens.authenticate(&first).unwrap_err().code, "unauthenticated");
         assert!(tokens.authenticate(&second).is_ok());
 
         fs::write(&path, "nonsense").unwrap();

@@ -13,13 +13,12 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOpti
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use ballpark_cluster::{Caller, Cancellation, QueryRequest, State, Unread, Update, checked, checked_pieces};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
-use ballpark_sql::ParameterType;
 use futures::StreamExt;
 
+use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
-use crate::liveness::ClientLiveness;
 use crate::precision::Precision;
 use crate::text::changes_tables;
 use crate::wrapper::{self, Wrapper};
@@ -40,22 +39,6 @@ impl Gateway {
         // Most drivers ask this first, and never send a query that it refuses.
         let columns = self.columns(sql, precision, caller).await;
         columns.inspect_err(|error| self.audit(caller, "query", sql).refused(error))
-    }
-
-    /// For each of a statement's parameters, the type that its place gives it. A list has none.
-    pub async fn parameter_types(&self, sql: &str, caller: &Caller) -> Result<Vec<Option<ParameterType>>> {
-        let names =
-            Vec::from_iter((1..=crate::text::parameter_count(sql)).map(|number| format!("${number}")));
-        if names.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (sql, lists) = crate::text::with_lists_after_in(sql);
-        let sql = crate::text::bind(&sql, &names)?;
-        let mut types = self.coordinator.inspect(&sql, caller, ballpark_sql::parameter_types).await?;
-        Ok((1..)
-            .zip(names)
-            .map(|(number, name)| types.remove(&name).filter(|_| !lists.contains(&number)))
-            .collect())
     }
 
     async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
@@ -94,14 +77,14 @@ impl Gateway {
         load_id: &str,
         cancellation: &Cancellation,
         caller: &Caller,
-        liveness: ClientLiveness,
+        earshot: Earshot,
     ) -> Result<(Whole, String)> {
         let request = QueryRequest {
             load_id: Some(load_id.into()),
             cancellation: Some(cancellation.clone()),
             ..QueryRequest::new(sql)
         };
-        let last = self.last_of(request, caller, liveness).await?;
+        let last = self.last_of(request, caller, earshot).await?;
         Ok((of_a_change(&last), lines_of(&last).next().unwrap_or_default().into()))
     }
 
@@ -110,14 +93,14 @@ impl Gateway {
         sql: &str,
         precision: Precision,
         caller: &Caller,
-        liveness: ClientLiveness,
+        earshot: Earshot,
     ) -> Result<Whole> {
         let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
         check_length(sql).inspect_err(refused)?;
         let Some((Wrapper { subquery, .. }, plan)) =
             self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
-            let last = self.last_update(sql, precision, caller, liveness).await?;
+            let last = self.last_update(sql, precision, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
@@ -127,12 +110,12 @@ impl Gateway {
         };
         let precision = Precision { bounds: true, ..precision };
         let began = Instant::now();
-        let last = self.last_update(&subquery, precision, caller, liveness.clone()).await?;
+        let last = self.last_update(&subquery, precision, caller, earshot.clone()).await?;
         let rows = table(&last, &last.estimated, precision)?;
         let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
         let rows = self
             .coordinator
-            .compute(caller, (sql, &last), began.elapsed(), || liveness.has_client(), run)
+            .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
             .await?;
         let rows = cast_to(columns(&plan.schema, &[], precision), rows.columns(), rows.num_rows())?;
         last.unread.hold(&rows)?;
@@ -147,7 +130,7 @@ impl Gateway {
         caller: &Caller,
     ) -> Result<Option<(Wrapper, ExactPlan)>> {
         let lower = sql.to_lowercase();
-        let lacks_column = |error: Error| error.code == Code::UnknownColumn;
+        let lacks_column = |error: Error| error.code == "unknown_column";
         if !(lower.contains("_low") || lower.contains("_high"))
             || !self.coordinator.plan(sql, caller).await.is_err_and(lacks_column)
         {
@@ -173,26 +156,21 @@ impl Gateway {
         sql: &str,
         Precision { until, largest, confidence, .. }: Precision,
         caller: &Caller,
-        liveness: ClientLiveness,
+        earshot: Earshot,
     ) -> Result<Update> {
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
         let request = QueryRequest { until, largest, confidence, max_rows, ..QueryRequest::new(sql) };
-        self.last_of(request, caller, liveness).await
+        self.last_of(request, caller, earshot).await
     }
 
-    async fn last_of(
-        &self,
-        request: QueryRequest,
-        caller: &Caller,
-        liveness: ClientLiveness,
-    ) -> Result<Update> {
-        let updates = self.query(request, caller, liveness);
+    async fn last_of(&self, request: QueryRequest, caller: &Caller, earshot: Earshot) -> Result<Update> {
+        let updates = self.query(request, caller, earshot);
         let last = updates.await?.fold(None, async |_, update| Some(update)).await;
         let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
         match last.state {
             State::Exact | State::Stopped => Ok(last),
-            _ => Err(last.error.unwrap_or_else(|| Error::user(Code::Cancelled, "the query was cancelled"))),
+            _ => Err(last.error.unwrap_or_else(|| Error::user("cancelled", "the query was cancelled"))),
         }
     }
 }
@@ -359,6 +337,5 @@ fn notice(last: &Update, precision: Precision) -> Option<String> {
         false => "Only its largest groups are as close as was asked; ballpark.bounds = on shows how close the rest are".into(),
     };
     let read = read.collect::<Vec<_>>().join(", ");
-    let more = last.notice.as_ref().map_or_else(String::new, |it| format!(". {}", it.trim_end_matches('.')));
-    Some(format!("this result is an estimate, from {read}. {bounds}. Rare groups may be missing{more}"))
+    Some(format!("this result is an estimate, from {read}. {bounds}. Rare groups may be missing"))
 }

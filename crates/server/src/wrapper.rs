@@ -15,7 +15,7 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_cluster::{Room, checked_pieces, execute_here, trusted_rules};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
@@ -115,10 +115,10 @@ impl Wrapper {
         let alone = || {
             let message =
                 "a query that selects a subquery's bounds can read nothing else; join inside the subquery";
-            Error::user(Code::Unsupported, message)
+            Error::user("unsupported", message)
         };
         let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
-        let plan = plan.map_err(|error| if error.code == Code::UnknownTable { alone() } else { error })?;
+        let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
         // These could multiply rows.
         let (mut multiplies, mut is_shared) = (false, false);
         plan.logical.apply_with_subqueries(|node| {
@@ -128,7 +128,7 @@ impl Wrapper {
         })?;
         if is_shared {
             let message = "a query that selects a subquery's bounds can use this part of it only once";
-            return Err(Error::user(Code::Unsupported, message));
+            return Err(Error::user("unsupported", message));
         }
         if multiplies { Err(alone()) } else { Ok(plan) }
     }

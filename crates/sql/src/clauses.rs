@@ -1,14 +1,14 @@
 //! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-    Ident, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
-    TableFactor, UnaryOperator, Value, WindowFrameBound, WindowType,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
+    UnaryOperator, Value,
 };
 use itertools::Itertools;
 
 use super::parse::is_constant;
-use super::shorthand::{fill, label, text_of};
+use super::shorthand::{fill, label};
 use super::times::unnested;
 use crate::dialect::SOUGHT;
 
@@ -325,31 +325,4 @@ fn among(value: &Expr, values: &Expr, negated: bool) -> Option<Expr> {
 
 fn number(value: usize) -> Expr {
     Expr::value(Value::Number(value.to_string(), false).with_empty_span())
-}
-
-/// A driver's integer is bound as `(CAST('7' AS INTEGER))`, and an interval or the offset of a frame takes only bare digits.
-pub fn bare_counts(expr: &mut Expr) {
-    use WindowFrameBound::{Following, Preceding};
-    let counts = match expr {
-        Expr::Interval(interval) => vec![&mut interval.value],
-        Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => {
-            let frames = window.window_frame.iter_mut();
-            let bounds = frames.flat_map(|it| [&mut it.start_bound].into_iter().chain(&mut it.end_bound));
-            bounds
-                .filter_map(
-                    |it| if let Preceding(count) | Following(count) = it { count.as_mut() } else { None },
-                )
-                .collect()
-        }
-        _ => return,
-    };
-    for count in counts.into_iter().filter(|it| matches!(***it, Expr::Nested(_))) {
-        let digits = match unnested(count) {
-            Expr::Cast { expr, data_type: DataType::Integer(_) | DataType::BigInt(_), .. } => text_of(expr),
-            other => text_of(other).or_else(|| Some(other.to_string())),
-        };
-        if let Some(number) = digits.and_then(|it| it.parse::<i64>().ok()) {
-            **count = Expr::value(Value::Number(number.to_string(), false));
-        }
-    }
 }

@@ -1,12 +1,9 @@
 //! Errors that point at the place in the SQL, and suggest what was meant.
 
-use std::sync::LazyLock;
-
-use ballpark_error::{Code, Error, Kind};
+use ballpark_error::{Error, Kind};
 use datafusion::common::{Column, SchemaError};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
-use regex::Regex;
 
 pub fn of_parser(error: &ParserError, sql: &str) -> Error {
     let message = match error {
@@ -25,7 +22,7 @@ pub fn of_parser(error: &ParserError, sql: &str) -> Error {
         }
         None => message.into(),
     };
-    Error::user(Code::BadSql, message)
+    Error::user("bad_sql", message)
 }
 
 pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
@@ -34,74 +31,19 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
     let mut ours = match first.find_root() {
         DataFusionError::SchemaError(inner, _) => match inner.as_ref() {
             SchemaError::FieldNotFound { field, valid_fields } => unknown_column(field, valid_fields),
-            other => Error::user(Code::BadSql, other),
+            other => Error::user("bad_sql", other),
         },
-        DataFusionError::Plan(what) => Error::user(Code::BadSql, with_types_of_sql(what)),
+        DataFusionError::Plan(what) => Error::user("bad_sql", what),
         _ => Error::from(error),
     };
     // DataFusion reports many a mistake of typing as its own bug.
     if ours.kind == Kind::Bug {
-        ours = Error::user(Code::BadSql, ours.message.lines().next().unwrap_or_default());
+        ours = Error::user("bad_sql", ours.message.lines().next().unwrap_or_default());
     }
-    ours.message = reworded(ours.message);
     if let Some(start) = start {
         ours.message = point(&ours.message, sql, start.line as usize, start.column as usize);
     }
     ours
-}
-
-/// Those of DataFusion's messages that speak of its own workings, each as a pattern and what replaces it.
-const REWORDINGS: [(&str, &str); 7] = [
-    (
-        r#"Column in (.*) must be in GROUP BY .* column "(.*?)" must appear.*"#,
-        "$2 in the $1 must be in GROUP BY, or under an aggregate such as ANY_VALUE",
-    ),
-    (
-        "Aggregate function calls cannot be nested.*",
-        "aggregates cannot be nested; take the inner one in a subquery",
-    ),
-    (r"\nThis issue was likely caused by a bug in DataFusion.*?/issues\.?", ""),
-    (
-        "(Could not plan array literal|this use of RAW FIELD ACCESS).*",
-        "lists and subscripts are not supported",
-    ),
-    (
-        "In/Exist/SetComparison subquery can only be used.*",
-        "a subquery cannot be tested here; select it first",
-    ),
-    (
-        r"(?s)Invalid function '(lag|lead|rank|dense_rank|row_number|ntile)'.*",
-        "$1 is a window function, and needs OVER",
-    ),
-    (r"Cannot get result type for temporal operation ([^:]*):.*", "there is no operator $1"),
-];
-
-fn reworded(message: String) -> String {
-    static PATTERNS: LazyLock<[(Regex, &str); REWORDINGS.len()]> = LazyLock::new(|| {
-        REWORDINGS.map(|(theirs, ours)| (Regex::new(theirs).expect("the patterns are valid"), ours))
-    });
-    PATTERNS.iter().fold(message, |message, (theirs, ours)| theirs.replace(&message, *ours).into())
-}
-
-/// DataFusion names types as Arrow does, and lists a function's signatures as its own code has them.
-fn with_types_of_sql(message: &str) -> String {
-    const NAMES: [(&str, &str); 12] = [
-        ("Utf8View", "VARCHAR"),
-        ("Utf8", "VARCHAR"),
-        ("Int64", "BIGINT"),
-        ("Int32", "INTEGER"),
-        ("Int16", "SMALLINT"),
-        ("Int8", "TINYINT"),
-        ("Float64", "DOUBLE"),
-        ("Float32", "FLOAT"),
-        ("Decimal128", "DECIMAL"),
-        ("Date32", "DATE"),
-        ("Timestamp(µs)", "TIMESTAMP"),
-        ("Interval(MonthDayNano)", "INTERVAL"),
-    ];
-    let message = message.split("\n\tCandidate functions").next().unwrap_or(message);
-    let message = message.rsplit("Error during planning: ").next().unwrap_or(message);
-    NAMES.iter().fold(message.into(), |message, (theirs, ours)| message.replace(theirs, ours))
 }
 
 fn unknown_column(wanted: &Column, known: &[Column]) -> Error {
@@ -113,7 +55,7 @@ fn unknown_column(wanted: &Column, known: &[Column]) -> Error {
         Some(best) if likeness(best) > 0.75 => format!("; did you mean {}?", best.quoted_flat_name()),
         _ => "; DESCRIBE lists a table's columns".into(),
     };
-    Error::user(Code::UnknownColumn, format!("there is no column {}{hint}", wanted.flat_name()))
+    Error::user("unknown_column", format!("there is no column {}{hint}", wanted.flat_name()))
 }
 
 /// Adds the line of SQL, cut to a screen's width, with a caret under the place. Both count from 1.

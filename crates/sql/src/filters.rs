@@ -15,9 +15,9 @@ use datafusion::logical_expr::utils::{
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
 
+use super::Reference;
 use super::bulk::{self, Allowance};
 use super::simplify::is_comparison;
-use super::{Reference, asof};
 
 /// The least that a new condition costs. Each makes a chain of ANDs one level deeper.
 const TERMS_A_CONDITION: usize = 128;
@@ -56,9 +56,9 @@ fn filtered(plan: LogicalPlan, mut conditions: Vec<Expr>) -> Result<LogicalPlan>
     }
 }
 
-/// One that gives a new value each time must be asked of just the rows for which it was written. So must an ASOF JOIN's inequality.
+/// One that gives a new value each time must be asked of just the rows for which it was written.
 fn may_move(condition: &Expr) -> bool {
-    !condition.is_volatile() && !condition.contains_outer() && asof::marked(condition).is_none()
+    !condition.is_volatile() && !condition.contains_outer()
 }
 
 pub fn subqueries(expr: &Expr) -> Vec<&Subquery> {

@@ -8,16 +8,13 @@
 //! Nothing here reads a row, talks to a node, or decides how a query is sampled.
 
 mod ahead;
-pub mod asof;
 pub mod barrier;
 mod bulk;
 pub mod capitals;
 mod clauses;
 pub mod columns;
-mod constant_keys;
 mod correlated;
 pub mod dialect;
-pub mod distinct_on;
 mod duplicates;
 mod errors;
 mod fields;
@@ -26,8 +23,6 @@ mod grammar;
 mod grouping;
 mod guards;
 mod input;
-mod instants;
-mod lateral_aliases;
 pub mod library;
 mod limits;
 mod lookalikes;
@@ -37,10 +32,7 @@ pub mod null_keys;
 mod obstacle;
 pub mod once;
 mod order;
-mod parameters;
 pub mod parse;
-mod pivot;
-mod qualify;
 mod query;
 mod recursion;
 mod repeats;
@@ -62,27 +54,19 @@ pub mod visit;
 
 pub use barrier::Barrier;
 pub use capitals::require_same_relation;
-pub use dialect::{
-    Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, has_zone as text_has_zone, in_steps,
-    scalar_functions,
-};
+pub use dialect::{Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
 pub use guards::{in_turn, with_guards};
 pub use input::{Edition, Input, Reference, largest_table};
-pub use instants::TimeKind;
 pub use limits::{STACK_BYTES, afford_tokens};
-pub use names::{
-    absolute, column_type_name, name_in_sql, normalize, parts_in_sql, parts_of, quoted, table_name, type_name,
-};
+pub use names::{column_type_name, name_in_sql, normalize, quoted, table_name, type_name};
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
 pub use once::Once;
 pub use order::Outline;
-pub use parameters::{ParameterType, parameter_types};
 pub use parse::{as_written, make_printable};
-pub use qualify::{qualified, resolve, resolve_new};
-pub use query::{Typed, logical_types, time_kinds};
+pub use query::{Typed, logical_types};
 pub use repeats::repeats_as;
 pub use scalar::{Scalar, widen};
 pub use substitute::{constants, substitute};
-pub use times::has_zone;
+pub use times::instant_columns;
 pub use unsupported::require_unrounded_constants;
 pub use views::{changed_views, may_name, names_in, require_writable};

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Query, SelectItem, SetExpr, Value, VisitMut, VisitorMut,
 };
@@ -15,8 +15,7 @@ use itertools::Itertools;
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
-    asof, clauses, distinct_on, errors, grouping, lookalikes, pivot, recursion, scopes, shorthand, times,
-    unions, unsupported, using,
+    clauses, errors, grouping, lookalikes, recursion, scopes, shorthand, times, unions, unsupported, using,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::visit::{visit_expressions, visit_expressions_mut};
@@ -57,7 +56,7 @@ pub fn joined(outer: &str, inner: Box<Query>) -> Result<Box<Query>> {
 pub fn query_as_written(sql: &str) -> Result<Box<Query>> {
     match as_written(sql)? {
         ast::Statement::Query(query) => Ok(query),
-        _ => Err(Error::user(Code::BadSql, "this must be a SELECT")),
+        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
     }
 }
 
@@ -93,7 +92,7 @@ pub fn as_written(sql: &str) -> Result<ast::Statement> {
         })
         .map_err(|error| errors::of_parser(&error, sql))?;
     let (Some(statement), None) = (statements.pop(), statements.pop()) else {
-        return Err(Error::user(Code::BadSql, "send exactly one statement"));
+        return Err(Error::user("bad_sql", "send exactly one statement"));
     };
     limits::check_tree(&statement)?;
     Ok(statement)
@@ -126,22 +125,19 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if tokens.iter().any(|it| matches!(it.token, Token::HexStringLiteral(_))) {
         return Err(ParserError::ParserError("hexadecimal constants are not supported".into()));
     }
-    if words(&tokens).next().is_some_and(|(_, first)| is(first, "pivot")) {
-        return Err(ParserError::ParserError(pivot::USAGE.into()));
-    }
     if continues_a_text(&tokens) {
         return Err(ParserError::ParserError("a text goes on in the next line; join the two with ||".into()));
     }
-    let tokens = enclose_keys(part_isnull(asof::respell(tokens)?)).into_iter().flat_map(part_sign).collect();
+    let tokens = enclose_keys(part_isnull(tokens)).into_iter().flat_map(part_sign).collect();
     Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
 }
 
 /// All but spaces and comments, each with its place.
-pub(crate) fn words(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (usize, &Token)> {
+fn words(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (usize, &Token)> {
     tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)))
 }
 
-pub(crate) fn is(token: &Token, word: &str) -> bool {
+fn is(token: &Token, word: &str) -> bool {
     matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
 }
 
@@ -266,10 +262,9 @@ impl VisitorMut for Prepare {
             flow(unsupported::in_bare_decimal(expr))?;
         }
         clauses::lift_null_treatment(expr);
-        clauses::bare_counts(expr);
         flow(times::spell_out(expr))?;
         self.depth += 1;
-        self.doublings += doublings(expr);
+        self.doublings += usize::from(doubles(expr));
         within(self.doublings, MOST_DOUBLINGS, "levels of COALESCE, BETWEEN or IN, one inside another")?;
         within(self.depth, MOST_DEPTH, "levels of operators in one expression")
     }
@@ -277,7 +272,7 @@ impl VisitorMut for Prepare {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(ballpark_memory::carry_on())?;
         self.depth -= 1;
-        self.doublings -= doublings(expr);
+        self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
         clauses::negate_base(expr);
         clauses::spell_out_no_escape(expr);
@@ -294,13 +289,13 @@ impl VisitorMut for Prepare {
                 within(self.tuple_fields, MOST_TUPLE_FIELDS, "fields in tuples, were they nested")?;
             }
             Expr::Struct { .. } | Expr::Dictionary(_) => {
-                return ControlFlow::Break(Error::user(Code::Unsupported, "structs are not supported"));
+                return ControlFlow::Break(Error::user("unsupported", "structs are not supported"));
             }
             _ => {}
         }
         if let Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
             return ControlFlow::Break(Error::user(
-                Code::Unsupported,
+                "unsupported",
                 "beside DuckDB's own syntax, write ^ as POWER(a, b)",
             ));
         }
@@ -332,7 +327,6 @@ impl VisitorMut for Prepare {
         self.nested_queries += 1;
         self.heights.push(0);
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
-        unquote_counts(query);
         clauses::of_query(query);
         if self.nested_queries > 1 {
             clauses::limit_offset(query);
@@ -342,18 +336,13 @@ impl VisitorMut for Prepare {
             match body {
                 SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, right]),
                 SetExpr::Select(select) if select.projection.is_empty() => {
-                    return ControlFlow::Break(Error::user(
-                        Code::BadSql,
-                        "a SELECT needs at least one column",
-                    ));
+                    return ControlFlow::Break(Error::user("bad_sql", "a SELECT needs at least one column"));
                 }
                 other => {
                     self.selects += 1;
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
                         name_columns(select);
-                        distinct_on::name_positions(select);
-                        flow(asof::mark_in_select(select))?;
                         using::open_wildcard(select);
                         clauses::of_select(select);
                     } else if let SetExpr::Values(values) = other {
@@ -366,12 +355,7 @@ impl VisitorMut for Prepare {
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
-        if let ast::TableFactor::NestedJoin { table_with_joins, .. } = table {
-            flow(asof::mark_in_joins(table_with_joins))?;
-        }
-        flow(unsupported::in_table(table))?;
-        pivot::name_columns(table);
-        flow(shorthand::spell_out_series(table))
+        flow(unsupported::in_table(table))
     }
 
     /// Only now is it known to be shallow enough to walk.
@@ -402,7 +386,6 @@ impl VisitorMut for Prepare {
                     flow(scopes::write_out_aliases(select))?;
                     using::qualify_merged(select, order.as_deref_mut());
                     flow(using::require_plain_merged(select, order.as_deref()))?;
-                    flow(asof::spell_out_using(select, order.as_deref_mut()))?;
                     flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;
                     flow(lookalikes::tell_apart(select, order.as_deref()))?;
                     scopes::aggregate_no_aliases(select, order);
@@ -435,32 +418,17 @@ fn label_cells(values: &mut ast::Values) {
     }
 }
 
-/// A parameter with no type arrives in quotes. In LIMIT and OFFSET it stands for the number, as it does in PostgreSQL.
-fn unquote_counts(query: &mut Query) {
-    let Some(ast::LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause else { return };
-    for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
-        if let Expr::Value(value) = times::unnested(count)
-            && let Value::SingleQuotedString(text) = &value.value
-            && let Ok(number) = text.trim().parse::<u64>()
-        {
-            *count = Expr::Value(Value::Number(number.to_string(), false).with_span(value.span));
-        }
-    }
-}
-
 fn has_exponent(literal: &ast::ValueWithSpan) -> bool {
     matches!(&literal.value, Value::Number(digits, _) if digits.contains(['e', 'E']))
 }
 
-/// How often its operands are doubled once it is rewritten.
-fn doublings(expr: &Expr) -> usize {
+/// Whether DataFusion rewrites it to something that repeats an operand.
+fn doubles(expr: &Expr) -> bool {
     match expr {
-        Expr::Function(call) => match call.name.to_string().to_lowercase().as_str() {
-            "coalesce" | "ifnull" | "nvl" => 1,
-            "width_bucket" => 4,
-            other => shorthand::order_of_pick(other).is_some().into(),
-        },
-        other => matches!(other, Expr::Between { .. } | Expr::InList { .. }).into(),
+        Expr::Function(call) => {
+            ["coalesce", "ifnull", "nvl"].contains(&call.name.to_string().to_lowercase().as_str())
+        }
+        other => matches!(other, Expr::Between { .. } | Expr::InList { .. }),
     }
 }
 

@@ -8,23 +8,22 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::Result;
 use ballpark_storage::LogicalType;
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{not_impl_err, plan_err};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Distinct, LogicalPlan};
 use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::sieves::{Moved, is_risked_for_estimates};
 use super::{
-    ahead, asof, barrier, bulk, constant_keys, correlated, distinct_on, duplicates, errors, grouping, once,
-    order, rules, unions, unknowns,
+    ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
 };
-use crate::{Input, Reference, TimeKind, dialect, instants, parse, qualified};
+use crate::{Input, Reference, dialect};
 
 /// A query whose names and types are settled, ready for either path.
 pub struct Typed<'a> {
@@ -67,10 +66,8 @@ impl<'a> Typed<'a> {
     /// Applies the rewrites that must come after the optimiser.
     pub fn runnable(&self, optimized: LogicalPlan) -> Result<LogicalPlan> {
         order::require_kept(&self.logical, &optimized)?;
-        asof::spell_out(optimized)
-            .and_then(dialect::keep_signs_of_keys)
+        dialect::keep_signs_of_keys(optimized)
             .and_then(duplicates::drop_in_subqueries)
-            .and_then(constant_keys::lift)
             .and_then(dialect::mend_floats_in)
             .and_then(ahead::sort_keys)
             .map_err(|error| errors::of_planner(error, self.sql))
@@ -110,8 +107,6 @@ impl<'a> Typed<'a> {
         let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone())
             .with_max_passes(passes)
             .with_query_execution_start_time(self.began);
-        let for_asof = asof::is_in(&self.logical).then(|| rules::keeping_outer_joins(rules));
-        let rules = for_asof.as_ref().unwrap_or(rules);
         barrier::apart(self.logical.clone(), &|part| rules.optimize(part, &context, |_, _| ()))
             .map_err(|error| errors::of_planner(error, self.sql))
     }
@@ -119,21 +114,7 @@ impl<'a> Typed<'a> {
 
 /// The logical type that a table would need for each column of the answer.
 pub fn logical_types(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<Option<LogicalType>>> {
-    let plan = as_written(query, snapshot)?;
-    let columns = instants::of_plan(&plan, &[], snapshot).into_iter().zip(dialect::logical_types_of(plan)?);
-    Ok(columns.map(|(kind, other)| kind.logical_type().or(other)).collect())
-}
-
-/// For each column of a query's answer, whether it has instants or local times.
-pub fn time_kinds(sql: &str, snapshot: &Snapshot) -> Result<Vec<TimeKind>> {
-    Ok(instants::of_plan(&plan_as_written(sql, snapshot)?, &[], snapshot))
-}
-
-pub(crate) fn plan_as_written(sql: &str, snapshot: &Snapshot) -> Result<LogicalPlan> {
-    let ast::Statement::Query(query) = parse::prepared(qualified(parse::as_written(sql)?, snapshot)?)? else {
-        return Err(Error::user(Code::BadSql, "this must be a SELECT"));
-    };
-    as_written(query, snapshot).map_err(|error| errors::of_planner(error, sql))
+    Ok(dialect::logical_types_of(as_written(query, snapshot)?)?)
 }
 
 fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
@@ -149,8 +130,7 @@ fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPla
 }
 
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
-    let plan = once::tell_draws_apart(asof::settle(as_written(query, snapshot)?)?)?;
-    let plan = unknowns::count_for_exists(distinct_on::spell_out(plan)?)?;
+    let plan = once::tell_draws_apart(as_written(query, snapshot)?)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
     let plan = ahead::operands(plan)?;
     let plan = correlated::admit(dialect::follow_numbers(plan)?)?;
@@ -158,6 +138,9 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     // That has copied subqueries.
     bulk::check(&plan)?;
     plan.apply_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {
+            return plan_err!("DISTINCT ON is not supported; filter on ROW_NUMBER() instead");
+        }
         if let LogicalPlan::Window(window) = node
             && window.window_expr.iter().any(dialect::lists_text)
         {

@@ -81,12 +81,6 @@ pub fn all(moved: Moved) -> Optimizer {
     ])
 }
 
-/// For a plan with an [ASOF JOIN](crate::asof), which must stay a left join.
-pub fn keeping_outer_joins(rules: &Optimizer) -> Optimizer {
-    let kept = rules.rules.iter().filter(|rule| rule.name() != EliminateOuterJoin::new().name());
-    Optimizer::with_rules(kept.cloned().collect())
-}
-
 /// Makes the distinct values of an aggregate a key of a grouping below it. For a count by groups that takes twice the CPU of
 /// collecting each group's values, but it spreads one group over all the workers, which a very large table may need.
 fn group_by_distinct_values(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {

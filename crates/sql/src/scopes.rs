@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference, plan_err};
 use datafusion::error::Result as Planned;
@@ -155,7 +155,7 @@ impl VisitorMut for Aliases<'_> {
             (Place::Ambiguous, Some(_)) => {
                 let advice = "write the alias by itself, or choose another";
                 let message = format!("in this HAVING, {name} is both a column and an alias; {advice}");
-                return ControlFlow::Break(Error::user(Code::Unsupported, message));
+                return ControlFlow::Break(Error::user("unsupported", message));
             }
             _ => {}
         }
@@ -230,7 +230,7 @@ impl ExprPlanner for ColumnsFirst {
     }
 }
 
-pub fn is_aggregate(expr: &Expr) -> bool {
+fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.over.is_none()
         && LIBRARY.is_aggregate(call.name.to_string().to_lowercase().trim_matches('"')))
 }
@@ -244,7 +244,7 @@ fn is_column(expr: &Expr, name: &str) -> bool {
 }
 
 /// Whether any part of it is so, outside its subqueries.
-pub fn has_own(expr: &Expr, is_so: impl FnMut(&Expr) -> bool) -> bool {
+fn has_own(expr: &Expr, is_so: impl FnMut(&Expr) -> bool) -> bool {
     struct Finder<F>(F, usize);
     impl<F: FnMut(&Expr) -> bool> Visitor for Finder<F> {
         type Break = ();

@@ -1,9 +1,11 @@
 //! Zones, precisions and intervals, as they are written. A plan no longer shows them.
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
+    BinaryOperator, CastKind, DataType, Expr, Interval, SelectItem, SetExpr, Statement, TimezoneInfo,
+    TypedString, UnaryOperator, Value,
 };
+use itertools::Itertools;
 
 use super::shorthand::{arguments, fill, text_of};
 use crate::dialect::check_interval;
@@ -89,6 +91,35 @@ fn is_instant(time: &Expr) -> bool {
     }
 }
 
+/// Which of a query's `width` columns its select list shows to be a TIMESTAMPTZ, if they are timestamps at all.
+pub fn instant_columns(sql: &str, width: usize) -> Vec<usize> {
+    let Ok(Statement::Query(query)) = crate::as_written(sql) else { return Vec::new() };
+    let SetExpr::Select(select) = &*query.body else { return Vec::new() };
+    let judge = |(item, column): (&SelectItem, usize)| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            Some(yields_instant(expr).then_some(column))
+        }
+        _ => None,
+    };
+    // A wildcard has any number of columns, so items are counted from each end up to one.
+    let leading = select.projection.iter().zip(0..width).map_while(judge);
+    let trailing = select.projection.iter().rev().zip((0..width).rev()).map_while(judge);
+    leading.chain(trailing).flatten().unique().collect()
+}
+
+fn yields_instant(expr: &Expr) -> bool {
+    const KEEPING_THE_TYPE: [&str; 6] = ["date_trunc", "coalesce", "greatest", "least", "min", "max"];
+    match unnested(expr) {
+        Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right } => {
+            yields_instant(left) || yields_instant(right)
+        }
+        Expr::Function(call) if KEEPING_THE_TYPE.contains(&call.name.to_string().to_lowercase().as_str()) => {
+            arguments(call).unwrap_or_default().into_iter().any(yields_instant)
+        }
+        other => is_instant(other),
+    }
+}
+
 fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
     use DataType::{Char, CharacterVarying, Text, Varchar};
     match expr {
@@ -105,7 +136,7 @@ fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
     }
 }
 
-pub fn has_zone(of: &DataType) -> bool {
+fn has_zone(of: &DataType) -> bool {
     matches!(of, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
 }
 
@@ -118,5 +149,5 @@ pub fn unnested(expr: &Expr) -> &Expr {
 }
 
 fn refuse(message: &str) -> Result<()> {
-    Err(Error::user(Code::Unsupported, message))
+    Err(Error::user("unsupported", message))
 }

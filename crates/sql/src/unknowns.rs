@@ -14,8 +14,8 @@ use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
-    Subquery, binary_expr, lit, when,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery,
+    binary_expr, lit, when,
 };
 use itertools::Itertools;
 
@@ -34,36 +34,6 @@ pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
             let expr = expr.transform_up(|part| without_namesake(part, &given)).data()?;
             let spelled = if is_condition { condition(expr, true, &given) } else { value(expr, &given) }?;
             Ok(Transformed::yes(name.restore(spelled)))
-        })
-    })
-    .data()
-}
-
-/// DataFusion makes a join of an EXISTS only in a condition. One that is selected or aggregated asks for a count instead.
-pub fn count_for_exists(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let counted = |part| {
-        let Expr::Exists(Exists { mut subquery, negated }) = part else { return Ok(Transformed::no(part)) };
-        if let LogicalPlan::Limit(limit) = &*subquery.subquery
-            && limit.skip.is_none()
-            && matches!(limit.get_fetch_type()?, FetchType::Literal(Some(1..)))
-        {
-            subquery.subquery = limit.input.clone();
-        }
-        let count = LIBRARY.aggregates["count"].call(vec![lit(1i64)]);
-        let total =
-            LogicalPlanBuilder::from(subquery.subquery).aggregate(Vec::<Expr>::new(), [count.clone()])?;
-        subquery.subquery = total.project([count.alias("#found")])?.build()?.into();
-        let is_found = Expr::ScalarSubquery(subquery).gt(lit(0i64));
-        Ok(Transformed::yes(if negated { is_found.is_not_true() } else { is_found.is_true() }))
-    };
-    plan.transform_up_with_subqueries(|node| {
-        if !matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) {
-            return Ok(Transformed::no(node));
-        }
-        let names = NamePreserver::new(&node);
-        node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(expr.transform_up(counted)?.update_data(|expr| name.restore(expr)))
         })
     })
     .data()

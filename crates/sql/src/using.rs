@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
@@ -119,7 +119,7 @@ pub fn require_plain_merged(select: &Select, order: Option<&OrderBy>) -> Result<
     let Some(name) = in_doubt else { return Ok(()) };
     let message =
         format!("{name} may be a column that is joined by, or one that is selected; name its table");
-    Err(Error::user(Code::Unsupported, message))
+    Err(Error::user("unsupported", message))
 }
 
 fn bare_names(part: &impl ast::Visit) -> Vec<String> {
@@ -163,7 +163,7 @@ pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>, is_i
     let items: Option<Vec<Vec<_>>> = select.projection.drain(..).map(opened).collect();
     let message =
         "the tables of this * have the names of others that are joined with USING; name the columns";
-    select.projection = items.ok_or_else(|| Error::user(Code::Unsupported, message))?.concat();
+    select.projection = items.ok_or_else(|| Error::user("unsupported", message))?.concat();
     Ok(())
 }
 
@@ -290,9 +290,6 @@ fn keeping_both(join: &Join) -> Option<&JoinConstraint> {
 }
 
 fn keeping_left(join: &Join) -> Option<&JoinConstraint> {
-    use JoinOperator::{AsOf, Inner, Join, Left, LeftOuter};
-    match &join.join_operator {
-        Left(by) | LeftOuter(by) | Join(by) | Inner(by) | AsOf { constraint: by, .. } => Some(by),
-        _ => None,
-    }
+    use JoinOperator::{Inner, Join, Left, LeftOuter};
+    if let Left(by) | LeftOuter(by) | Join(by) | Inner(by) = &join.join_operator { Some(by) } else { None }
 }

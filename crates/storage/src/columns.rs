@@ -6,23 +6,20 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bulk, ColumnMap, ColumnStats, DistinctSketch, Span};
-
-/// No record is so short.
-const HAS_MAP: u8 = 0;
+use crate::{Bulk, ColumnStats, DistinctSketch, Span};
 
 /// As a slice it is unpacked whole, and stays so. That suits a worker, which has few segments and reads them often.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Columns {
-    /// For each column, a byte with its length, and a [`Packed`]. A [`ColumnMap`] may come first, after [`HAS_MAP`].
+    /// For each column, a byte with its length, and a [`Packed`].
     packed: Bytes,
     #[serde(skip)]
-    unpacked: OnceLock<Arc<[ColumnStats]>>,
+    unpacked: OnceLock<Box<[ColumnStats]>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,47 +57,11 @@ impl Columns {
 
     /// They would be most of a catalog, which needs only each table's together.
     pub fn without_sketches(&self) -> Self {
-        self.with_stats(self.each().map(|stats| ColumnStats { sketch: DistinctSketch::default(), ..stats }))
-    }
-
-    /// Other statistics of the same columns of the same segment.
-    pub fn with_stats(&self, stats: impl IntoIterator<Item = ColumnStats>) -> Self {
-        Self::mapped(self.map().as_ref(), stats)
-    }
-
-    /// Where the segment has these columns, unless they are just those of its file.
-    pub fn map(&self) -> Option<ColumnMap> {
-        self.split().0.map(|map| postcard::from_bytes(map).expect("the catalog has checked its bytes"))
-    }
-
-    pub fn has_map(&self) -> bool {
-        self.packed.first() == Some(&HAS_MAP)
-    }
-
-    pub(crate) fn mapped(map: Option<&ColumnMap>, stats: impl IntoIterator<Item = ColumnStats>) -> Self {
-        let (mut packed, mut room) = (Vec::new(), [0; u8::MAX as usize]);
-        if let Some(map) = map {
-            let map = postcard::to_stdvec(map).expect("a map can be written");
-            packed = postcard::to_stdvec(&(HAS_MAP, map)).expect("bytes can be written");
-        }
-        for stats in stats {
-            let record = postcard::to_slice(&pack(stats), &mut room).expect("none takes over 220 bytes");
-            packed.push(record.len() as u8);
-            packed.extend_from_slice(record);
-        }
-        Self { packed: packed.into_boxed_slice().into(), unpacked: OnceLock::new() }
-    }
-
-    /// The bytes of its map, and those of its records.
-    fn split(&self) -> (Option<&[u8]>, &[u8]) {
-        match self.has_map().then(|| postcard::take_from_bytes(&self.packed[1..])) {
-            Some(Ok((map, records))) => (Some(map), records),
-            Some(Err(_)) | None => (None, &self.packed),
-        }
+        self.each().map(|stats| ColumnStats { sketch: DistinctSketch::default(), ..stats }).collect()
     }
 
     fn records(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = self.split().1;
+        let mut rest = &self.packed[..];
         std::iter::from_fn(move || {
             let length = rest.split_off_first()?;
             rest.split_off(..usize::from(*length))
@@ -153,7 +114,13 @@ impl PackedBulk {
 
 impl FromIterator<ColumnStats> for Columns {
     fn from_iter<I: IntoIterator<Item = ColumnStats>>(columns: I) -> Self {
-        Self::mapped(None, columns)
+        let (mut packed, mut room) = (Vec::new(), [0; u8::MAX as usize]);
+        for stats in columns {
+            let record = postcard::to_slice(&pack(stats), &mut room).expect("none takes over 220 bytes");
+            packed.push(record.len() as u8);
+            packed.extend_from_slice(record);
+        }
+        Self { packed: packed.into_boxed_slice().into(), unpacked: OnceLock::new() }
     }
 }
 

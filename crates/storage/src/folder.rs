@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
 use crate::{Segment, SegmentId};
 
@@ -73,9 +73,7 @@ pub(crate) fn named(id: SegmentId, segment: Result<Segment>) -> Result<Segment> 
     let segment = segment.map_err(|error| error.during(format_args!("segment {id}")))?;
     match segment.info().id {
         found if found == id => Ok(segment),
-        found => {
-            Err(Error::transient(Code::Corrupt, format!("segment {id}: its file holds segment {found}")))
-        }
+        found => Err(Error::transient("corrupt", format!("segment {id}: its file holds segment {found}"))),
     }
 }
 

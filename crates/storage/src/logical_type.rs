@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::temporal_conversions::time64ns_to_time;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
-
-use crate::ColumnDefault;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogicalType {
@@ -24,21 +22,10 @@ pub enum LogicalType {
     Uuid,
     /// A list or a map, as JSON text.
     Json,
-    /// A timestamp that came with a zone, and is stored in UTC. SQL takes it for any other.
-    Instant,
-    /// A timestamp of which it was not recorded whether it came with a zone.
-    InstantOrLocalTime,
-    /// Such a one, once it has been declared to have come with none.
-    LocalTime,
-    /// A DOUBLE that was guessed from strings of JSON like `"1.9"`, which may have been versions.
-    NumberOrVersion,
 }
 
 impl LogicalType {
-    const NAMED: [Self; 6] =
-        [Self::HugeInt, Self::BareDecimal, Self::Time, Self::Uuid, Self::Json, Self::Instant];
-    /// SQL has no name for these but that of their stored type.
-    const NAMELESS: [Self; 3] = [Self::InstantOrLocalTime, Self::LocalTime, Self::NumberOrVersion];
+    const ALL: [Self; 5] = [Self::HugeInt, Self::BareDecimal, Self::Time, Self::Uuid, Self::Json];
 
     /// As SQL declares it.
     pub fn name(self) -> &'static str {
@@ -48,15 +35,12 @@ impl LogicalType {
             Self::Time => "TIME",
             Self::Uuid => "UUID",
             Self::Json => "JSON",
-            Self::Instant => "TIMESTAMPTZ",
-            Self::InstantOrLocalTime | Self::LocalTime => "TIMESTAMP",
-            Self::NumberOrVersion => "DOUBLE",
         }
     }
 
     pub fn named(name: &str) -> Option<Self> {
         let name = if name.eq_ignore_ascii_case("NUMERIC") { "DECIMAL" } else { name };
-        Self::NAMED.into_iter().find(|it| it.name().eq_ignore_ascii_case(name))
+        Self::ALL.into_iter().find(|it| it.name().eq_ignore_ascii_case(name))
     }
 
     pub const fn stored_type(self) -> DataType {
@@ -64,10 +48,6 @@ impl LogicalType {
             Self::HugeInt => DataType::Decimal128(38, 0),
             Self::BareDecimal => DataType::Decimal128(18, 3),
             Self::Time | Self::Uuid | Self::Json => DataType::Utf8View,
-            Self::Instant | Self::InstantOrLocalTime | Self::LocalTime => {
-                DataType::Timestamp(TimeUnit::Microsecond, None)
-            }
-            Self::NumberOrVersion => DataType::Float64,
         }
     }
 
@@ -79,10 +59,6 @@ impl LogicalType {
             Self::Time => "ballpark.time",
             Self::Uuid => "ballpark.uuid",
             Self::Json => "ballpark.json",
-            Self::Instant => "ballpark.instant",
-            Self::InstantOrLocalTime => "ballpark.instant_or_local_time",
-            Self::LocalTime => "ballpark.local_time",
-            Self::NumberOrVersion => "ballpark.number_or_version",
         }
     }
 
@@ -93,23 +69,13 @@ impl LogicalType {
         };
         match field.data_type() {
             DataType::Time32(_) | DataType::Time64(_) => Some(Self::Time),
-            DataType::Timestamp(_, Some(_)) => Some(Self::Instant),
-            _ => Self::NAMED.into_iter().chain(Self::NAMELESS).find(is_marked),
+            _ => Self::ALL.into_iter().find(is_marked),
         }
     }
 
     pub fn field(self, name: impl Into<String>) -> Field {
-        self.given_to(&Field::new(name, self.stored_type(), true))
-    }
-
-    /// A column of the same stored type, with this mark in place of any other.
-    pub fn given_to(self, column: &Field) -> Field {
-        let mut metadata = column.metadata().clone();
-        if let Some(other) = Self::of(column) {
-            metadata.remove(other.metadata_key());
-        }
-        metadata.insert(self.metadata_key().into(), "true".into());
-        column.clone().with_metadata(metadata)
+        Field::new(name, self.stored_type(), true)
+            .with_metadata([(self.metadata_key().into(), "true".into())].into())
     }
 
     /// The spelling in which a value is stored.
@@ -119,12 +85,12 @@ impl LogicalType {
             Self::Uuid => {
                 (Uuid::try_parse(text.trim()).ok().map(String::from), "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
             }
-            _ => return Ok(text.into()),
+            Self::HugeInt | Self::BareDecimal | Self::Json => return Ok(text.into()),
         };
         canonical.ok_or_else(|| {
             let name = self.name();
             let advice = format!("mend it, or use VARCHAR in place of {name}");
-            Error::user(Code::BadValue, format!("'{text:.40}' is not a {name} such as '{example}'; {advice}"))
+            Error::user("bad_value", format!("'{text:.40}' is not a {name} such as '{example}'; {advice}"))
         })
     }
 }
@@ -135,15 +101,6 @@ pub fn stored_field(name: impl Into<String>, stored: DataType, logical: Option<L
         Some(logical) => logical.field(name),
         None => Field::new(name, stored, true),
     }
-}
-
-/// A column of a table that was made before instants were marked, with the mark that says so. One that has a default was
-/// added later.
-pub fn of_unmarked_table(column: &Field) -> Field {
-    let is_in_doubt = *column.data_type() == LogicalType::Instant.stored_type()
-        && LogicalType::of(column).is_none()
-        && ColumnDefault::of(column).is_none();
-    if is_in_doubt { LogicalType::InstantOrLocalTime.given_to(column) } else { column.clone() }
 }
 
 /// Values of a column's stored type, in the spelling that the column keeps.

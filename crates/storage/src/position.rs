@@ -117,7 +117,7 @@ pub(crate) fn hash_values(values: &dyn Array) -> Vec<u64> {
     }
 }
 
-pub(crate) fn hash_integer(value: impl Into<i64>) -> u64 {
+fn hash_integer(value: impl Into<i64>) -> u64 {
     mix(value.into() as u64)
 }
 
@@ -128,7 +128,7 @@ fn hash_float(value: impl Into<f64>) -> u64 {
 }
 
 /// SplitMix64. It is one-to-one, so two integers never share a whole hash.
-pub(crate) fn mix(value: u64) -> u64 {
+fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -1,7 +1,5 @@
 //! Chooses the widest vector instructions at run time, so that one binary runs anywhere.
 
-use arrow::buffer::BooleanBuffer;
-
 /// Runs `work` as compiled for this processor. Only code that is inlined here gains, so the closure and what it calls
 /// in its loops must be `#[inline(always)]`.
 #[multiversion::multiversion(targets(
@@ -10,26 +8,6 @@ use arrow::buffer::BooleanBuffer;
 ))]
 pub fn vectorized<T, Work: FnOnce() -> T>(work: Work) -> T {
     work()
-}
-
-/// Whether the processor has what the routines that are written for AVX-512 take for granted.
-#[cfg(target_arch = "x86_64")]
-#[inline]
-pub(crate) fn has_avx512() -> bool {
-    use std::arch::is_x86_feature_detected as has;
-    has!("avx512bw") && has!("avx512vl") && has!("bmi2") && has!("popcnt")
-}
-
-/// Has the processor fetch a line of memory that will soon be used. The address need not be valid.
-#[inline(always)]
-pub fn ask_for<T>(place: *const T) {
-    // SAFETY: it is a hint that cannot fault, and every such processor has it.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(place.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = place;
 }
 
 /// `convert` of each value, in a vectorized loop.
@@ -43,29 +21,13 @@ pub fn mapped<From: Copy, To>(values: &[From], convert: impl Fn(From) -> To) -> 
     converted
 }
 
-/// One bit for each value, made a word at a time.
-#[inline]
-pub fn test_each<T: Copy>(values: &[T], test: impl Fn(T) -> bool + Copy) -> BooleanBuffer {
-    #[inline(always)]
-    fn word<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> u64 {
-        values.iter().enumerate().fold(0, |word, (bit, &value)| word | u64::from(test(value)) << bit)
-    }
-    let (whole, rest) = values.as_chunks::<64>();
-    let mut words = vec![word(rest, test); whole.len() + 1];
-    vectorized(
-        #[inline(always)]
-        || {
-            for (bits, values) in words.iter_mut().zip(whole) {
-                *bits = word(values, test);
-            }
-        },
-    );
-    BooleanBuffer::new(words.into(), 0, values.len())
-}
-
 /// As `Vec::extend`, whose own loop the compiler may leave outside a [`vectorized`] function.
 #[inline(always)]
-fn extend_mapped<From: Copy, To>(out: &mut Vec<To>, values: &[From], convert: impl Fn(From) -> To) {
+pub(crate) fn extend_mapped<From: Copy, To>(
+    out: &mut Vec<To>,
+    values: &[From],
+    convert: impl Fn(From) -> To,
+) {
     #[inline(always)]
     fn fill<From: Copy, To>(
         places: &mut [std::mem::MaybeUninit<To>],

@@ -27,8 +27,8 @@ use crate::{Segment, SegmentId};
 
 const KEPT: &str = "segments";
 const DISK_FILE: &str = "disk-id";
-/// Linux allows a process 65,530 mappings by default. This leaves room for those of the cache and of side files.
-const MAX_OPEN_SEGMENTS: u64 = 28_000;
+/// Linux allows a process 65,530 mappings by default. This leaves room for the cache's.
+const MAX_OPEN_SEGMENTS: u64 = 32_768;
 
 pub struct Store {
     kept_dir: PathBuf,
@@ -85,18 +85,12 @@ impl Store {
     /// Checks every byte, then keeps the segment in place of any earlier copy. When this returns, the
     /// file and its name will survive a loss of power.
     pub fn put(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
-        self.write(id, bytes)?;
-        self.sync()
-    }
-
-    /// The same, but its name is durable only after the next [`Self::sync`], which serves any number of files.
-    pub fn write(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
         named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
         self.adopt(id, synced_draft(&self.scratch_dir, bytes)?)
     }
 
-    /// The same, for a copy that can wait. It fails with [`Code::NoRoom`](ballpark_error::Code::NoRoom) sooner than use the disk's reserve.
-    pub fn write_if_room(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+    /// The same, for a copy that can wait. It fails with [`NO_ROOM`](crate::NO_ROOM) sooner than use the disk's reserve.
+    pub fn put_if_room(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
         named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
         let draft = NamedTempFile::new_in(&self.scratch_dir)?;
         write_if_room(draft.as_file(), bytes)?;
@@ -115,12 +109,8 @@ impl Store {
             file.persist(self.path(id)).map_err(|failed| failed.error)?;
             self.open.invalidate(&id);
         }
-        // A copy in quarantine is given up only for one that is durable.
-        if self.quarantined_path(id).try_exists()? {
-            self.sync()?;
-            unless_missing(fs::remove_file(self.quarantined_path(id)))?;
-        }
-        Ok(())
+        self.sync()?;
+        unless_missing(fs::remove_file(self.quarantined_path(id))).map(drop)
     }
 
     /// Stops reading and listing the segment. Its file stays until `put` or `remove`.
@@ -137,7 +127,7 @@ impl Store {
         self.sync()
     }
 
-    /// Makes the names of all kept segments durable.
+    /// Makes the names of all kept segments durable. A `put` that failed at its last step leaves one that is not.
     pub fn sync(&self) -> Result<()> {
         Ok(sync_folder(&self.kept_dir)?)
     }
@@ -154,10 +144,7 @@ impl Store {
         let _names = self.names.read();
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
-        segment.keep_verdicts_at(self.verdicts_path(id));
-        if !segment.contents().is_on_heap() {
-            self.open.insert(id, segment.clone());
-        }
+        self.open.insert(id, segment.clone());
         Ok(Some(segment))
     }
 
@@ -179,7 +166,6 @@ impl Store {
         self.open.invalidate(&id);
         unless_missing(fs::remove_file(self.path(id)))?;
         unless_missing(fs::remove_file(self.quarantined_path(id)))?;
-        _ = fs::remove_file(self.verdicts_path(id));
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();
         Ok(())
@@ -187,10 +173,6 @@ impl Store {
 
     fn path(&self, id: SegmentId) -> PathBuf {
         self.kept_dir.join(file_name(id))
-    }
-
-    fn verdicts_path(&self, id: SegmentId) -> PathBuf {
-        self.kept_dir.with_file_name("clustering").join(id.to_string())
     }
 
     fn quarantined_path(&self, id: SegmentId) -> PathBuf {

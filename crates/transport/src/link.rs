@@ -2,9 +2,8 @@
 //!
 //! A killed node refuses connections, but a paused or cut-off one looks just like one that is thinking.
 //! So while anything is awaited from a node, it is sent a *pulse* four times a second, which also renews
-//! the leases of its tasks. Only one is out at a time, so that a node that hears but cannot answer gets no more.
-//! A link that carries much gives its pulses a connection of their own, so that they never queue behind a
-//! segment. The others do not, since every worker would double its handshakes just when all are late.
+//! the leases of its tasks. Pulses have a connection of their own, so that they never queue behind a
+//! segment, and only one is out at a time, so that a node that hears but cannot answer gets no more.
 //!
 //! ```text
 //!  0          250 ms             700 ms           1.2 s          3 s
@@ -24,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use datafusion_distributed::grpc::BoxCloneSyncChannel;
 use hyper_util::rt::TokioIo;
@@ -37,7 +36,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::transport::Endpoint;
-use tonic::{Response, Status, Streaming};
+use tonic::{Code, Response, Status, Streaming};
 use tower::ServiceExt;
 use uuid::Uuid;
 
@@ -52,15 +51,10 @@ const SILENT_AFTER: Duration = Duration::from_millis(450);
 /// A pulse unanswered for this long is sent again on new connections. After a cut, the old ones would
 /// wait out TCP's ever longer pauses between retransmissions.
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
-/// The same if the node's kernel has taken a new connection meanwhile. The node is then slow or paused, and not cut off.
-/// If a thousand peers each gave it a new handshake every two seconds, it would never finish one.
-const REDIAL_IF_TAKEN_AFTER: Duration = Duration::from_secs(20);
 /// How long a call waits for a silent node. Longer than for a task, since it may have nowhere else to go.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// A silent node is probed for this long after anyone last asked about it.
 const PROBE_FOR: Duration = Duration::from_secs(60);
-/// Pulses get their own connection once so many bytes have passed during a wait.
-const BULK_BYTES: u64 = 64 << 10;
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds a single broken connection to a node that still answers pulses. Only sent while a reply is due.
@@ -75,7 +69,6 @@ pub struct Traffic {
 
 #[derive(Default)]
 struct Counters {
-    connections: AtomicU64,
     sent: AtomicU64,
     received: AtomicU64,
 }
@@ -98,8 +91,6 @@ struct State {
     requests: Option<BoxCloneSyncChannel>,
     pulses: Option<BoxCloneSyncChannel>,
     awaited: usize,
-    /// The bytes that had passed when nothing was last awaited.
-    bytes_when_idle: u64,
     tasks: HashSet<Uuid>,
     /// A request was dropped and none has been answered since. Hedged tasks end that way, and their
     /// node must still be found out.
@@ -112,8 +103,8 @@ struct State {
 impl Link {
     pub fn new(address: &str, credentials: &Credentials, network: Handle) -> Result<Self> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
-            .map_err(|_| Error::user(Code::BadAddress, format!("{address:?} is not of the form HOST:PORT")))?
-            .connect_timeout(REDIAL_IF_TAKEN_AFTER)
+            .map_err(|_| Error::user("bad_address", format!("{address:?} is not of the form HOST:PORT")))?
+            .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE)
             .keep_alive_timeout(KEEPALIVE)
             .initial_stream_window_size(wire::STREAM_WINDOW)
@@ -131,7 +122,6 @@ impl Link {
                 requests: None,
                 pulses: None,
                 awaited: 0,
-                bytes_when_idle: 0,
                 tasks: HashSet::new(),
                 in_doubt: false,
                 asked_about: Instant::now(),
@@ -201,11 +191,8 @@ impl Link {
         while let Some(deeper) = cause.source() {
             (cause, why) = (deeper, deeper.to_string());
         }
-        let code = if status.code() == tonic::Code::FailedPrecondition {
-            Code::ProtocolMismatch
-        } else {
-            Code::Unreachable
-        };
+        let code =
+            if status.code() == Code::FailedPrecondition { "protocol_mismatch" } else { "unreachable" };
         Error::transient(code, format!("cannot reach the node at {}: {why}", self.address))
     }
 
@@ -255,11 +242,10 @@ impl Link {
     /// Whether the node answered.
     async fn pulse(&self, renew: Renew) -> bool {
         let Ok(message) = wire::encode(&renew) else { return false };
-        let mut reply = pin!(unary(self.pulse_channel(), Renew::METHOD, None, message));
+        let channel = self.state.lock().pulses.get_or_insert_with(|| self.dial()).clone();
+        let mut reply = pin!(unary(channel, Renew::METHOD, None, message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
-        let connections = self.counters.connections.load(Relaxed);
-        let is_taken = || self.counters.connections.load(Relaxed) > connections;
-        while waited < if is_taken() { REDIAL_IF_TAKEN_AFTER } else { REDIAL_AFTER } {
+        while waited < REDIAL_AFTER {
             let received = self.traffic().received;
             tokio::select! {
                 biased;
@@ -275,18 +261,6 @@ impl Link {
         false
     }
 
-    fn pulse_channel(&self) -> BoxCloneSyncChannel {
-        let state = &mut *self.state.lock();
-        let is_apart = state.pulses.is_some() || self.bytes() - state.bytes_when_idle > BULK_BYTES;
-        let channel = if is_apart { &mut state.pulses } else { &mut state.requests };
-        channel.get_or_insert_with(|| self.dial()).clone()
-    }
-
-    fn bytes(&self) -> u64 {
-        let Traffic { sent, received } = self.traffic();
-        sent + received
-    }
-
     /// Later requests will open new connections. Those under way keep the old ones.
     fn hang_up(&self) {
         let mut state = self.state.lock();
@@ -300,8 +274,7 @@ impl Link {
             let (address, tls) = (address.clone(), tls.clone());
             let (reads, writes) = (counters.clone(), counters.clone());
             async move {
-                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-                reads.connections.fetch_add(1, Relaxed);
+                let socket = TcpStream::connect(address).await?;
                 socket.set_nodelay(true)?;
                 let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
                 let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
@@ -379,9 +352,6 @@ struct Awaited<'a> {
 impl<'a> Awaited<'a> {
     fn new(link: &'a Link, task: Option<Uuid>) -> Self {
         let mut state = link.state.lock();
-        if state.awaited == 0 {
-            state.bytes_when_idle = link.bytes();
-        }
         state.awaited += 1;
         state.tasks.extend(task);
         state.asked_about = Instant::now();

@@ -3,7 +3,7 @@
 //! A reply is always a `Result`, so a handler's error arrives as it was made. A gRPC status means that
 //! the link failed, and never that the handler did.
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_timezone::RELEASE;
 use bytes::{Buf, BufMut, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -28,7 +28,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("13");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("12");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 /// Names the release of the sender's time zone rules. Nodes that differ in those would put one row in different days.
 pub(crate) const TIME_ZONES_HEADER: HeaderName = HeaderName::from_static("ballpark-time-zones");
@@ -72,7 +72,7 @@ pub(crate) fn encode<T: Serialize>(message: &T) -> Result<Bytes> {
     let size = postcard::experimental::serialized_size(message).map_err(Error::bug)?;
     if size > MAX_MESSAGE_BYTES {
         let advice = "ask for fewer groups or rows";
-        return Err(Error::user(Code::TooLarge, format!("a message of {size} bytes is too large; {advice}")));
+        return Err(Error::user("too_large", format!("a message of {size} bytes is too large; {advice}")));
     }
     let mut bytes = vec![0; size];
     postcard::to_slice(message, &mut bytes).map_err(Error::bug)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Kind, Result};
+use ballpark_error::{Error, Kind, Result};
 use ballpark_transport::{Credentials, Lease, Peers, Request, Router};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ async fn handle(request: Do, lease: Option<Lease>, working: Arc<AtomicUsize>) ->
                 working.fetch_sub(1, SeqCst);
             });
             work.await.unwrap();
-            return Err(Error::transient(Code::LeaseLapsed, "stopped"));
+            return Err(Error::transient("lease_lapsed", "stopped"));
         }
     }
     Ok(Bytes::new())
@@ -145,7 +145,7 @@ async fn empty_and_large_messages_arrive_whole() {
 #[tokio::test]
 async fn errors_cross_unchanged_and_say_nothing_of_the_link() {
     let setup = Setup::new().await;
-    let error = Error::transient(Code::Corrupt, "page 7");
+    let error = Error::transient("corrupt", "page 7");
     assert_eq!(setup.both_ways(&Do::Fail(error.clone())).await, [Err(error.clone()), Err(error)]);
     assert!(!setup.peers.is_silent(&setup.address));
 }
@@ -164,7 +164,7 @@ async fn a_panic_fails_only_its_own_request() {
 async fn another_clusters_node_is_refused() {
     let setup = Setup::new().await;
     let error = Peers::new(&credentials()).call(&setup.address, &Do::Panic).await.unwrap_err();
-    assert!(error.code.as_str() == "unreachable" && error.message.contains("certificate"), "{error}");
+    assert!(error.code == "unreachable" && error.message.contains("certificate"), "{error}");
 }
 
 #[tokio::test]
@@ -175,10 +175,7 @@ async fn trusting_the_node_is_not_enough_to_be_trusted() {
     let authority = Credentials::AUTHORITY_FILE;
     std::fs::copy(ours.path().join(authority), theirs.path().join(authority)).unwrap();
     let stranger = Peers::new(&Credentials::load(&theirs).unwrap());
-    assert_eq!(
-        stranger.call(&setup.address, &Do::Echo(Bytes::new())).await.unwrap_err().code.as_str(),
-        "unreachable"
-    );
+    assert_eq!(stranger.call(&setup.address, &Do::Echo(Bytes::new())).await.unwrap_err().code, "unreachable");
 }
 
 #[tokio::test]
@@ -246,7 +243,7 @@ async fn a_dead_node_fails_its_requests() {
     assert!(setup.both_ways(&Do::Echo(Bytes::new())).await.iter().all(Result::is_ok));
     setup.running.shutdown().await;
     for reply in setup.both_ways(&Do::Echo(Bytes::new())).await {
-        assert_eq!(reply.unwrap_err().code.as_str(), "unreachable");
+        assert_eq!(reply.unwrap_err().code, "unreachable");
     }
     assert!(setup.peers.is_silent(&setup.address));
 }

@@ -6,11 +6,11 @@ A rule is a generator that takes the history and yields (event, complaint). Its 
 from collections import Counter
 from dataclasses import dataclass
 
-from . import analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, promises, writers
+from . import analysts, chores, corrections, coverage, naive, overload, projections, promises
 from .history import Event, History
 
 RULES = [*promises.RULES, *coverage.RULES, *analysts.RULES, *chores.RULES, *overload.RULES, naive.stragglers_bite]
-RULES += corrections.RULES + projections.RULES + writers.RULES + merges.RULES + partners.RULES
+RULES += corrections.RULES + projections.RULES
 SHOWN = 4
 
 
@@ -42,7 +42,7 @@ def judge(events: list[Event], rules=RULES) -> Report:
         for rule in rules
         for event, complaint in rule(history)
     ]
-    parts = (analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, writers)
+    parts = (analysts, chores, corrections, coverage, naive, overload, projections)
     figures = [line for part in parts for line in part.figures(history)]
     return Report(_counts(history) + figures, violations)
 

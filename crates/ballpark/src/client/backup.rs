@@ -1,14 +1,14 @@
 //! `ballpark backup` and `ballpark restore`.
 //!
-//! A backup is a folder like a worker's, with one copy of every segment and mask file of one snapshot, and `backup.json`,
+//! A backup is a folder like a worker's, with one copy of every segment of one snapshot, and `backup.json`,
 //! which says what tables they make. Segments never change, so backing up again into the same folder fetches
 //! only the new ones. The list is replaced last, in one step, so a backup that is broken off leaves the one
 //! before it whole.
 //!
-//! Restoring is loading: each table's live rows are read from the folder and sent as one load. So a backup fits a
+//! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
 //! cluster of any shape. The ids of the original loads come with the rows, so that each still counts once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::Path;
@@ -16,17 +16,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
 use ballpark_catalog::{
-    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name, tombstones_owner,
+    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
 };
 use ballpark_cluster::{
-    BackedUpSegment, BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore,
-    require_history_columns,
+    BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
 };
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
-use ballpark_storage::{Mask, Segment, SegmentId, Store, of_unmarked_table, read_mask_file};
+use ballpark_storage::{SegmentId, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use reqwest::Method;
@@ -49,7 +47,7 @@ const DOWNLOAD_WITHIN: Duration = Duration::from_secs(300);
 pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     if dir.join("cluster-id").exists() {
         return Err(Error::user(
-            Code::BadRequest,
+            "bad_request",
             format!("{} is a worker's folder; choose another", dir.display()),
         ));
     }
@@ -63,19 +61,17 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
         if earlier.as_ref().is_some_and(|earlier| !backup.follows(earlier)) {
             let what = "a backup of another cluster or another copy of this one, or of a later snapshot";
             return Err(Error::user(
-                Code::OtherCluster,
+                "other_cluster",
                 format!("{} has {what}; choose another", dir.display()),
             ));
         }
-        let listed = backup.tables.iter().map(BackedUpTable::segment_files).collect::<Result<Vec<_>>>()?;
-        let ids: BTreeSet<_> =
-            listed.iter().flatten().flat_map(|it| it.masks.iter().chain([&it.id])).copied().collect();
+        let ids = backup.tables.iter().map(segment_ids).collect::<Result<Vec<_>>>()?.concat();
         let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
         let copies = stream::iter(&ids).map(|&id| copy(client, backup.snapshot, id, store.clone()));
         match copies.buffer_unordered(DOWNLOADS_AT_ONCE).inspect(|_| bar.inc(1)).try_collect().await {
             Ok(()) => break (backup, ids),
             // It outlasted the snapshot. Most of what it fetched is in the next one too.
-            Err(error) if error.code == Code::SnapshotGone => {}
+            Err(error) if error.code == "snapshot_gone" => {}
             Err(error) => return Err(error),
         }
     };
@@ -88,7 +84,12 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     list.persist(dir.join(LIST_FILE)).map_err(|failed| failed.error)?;
     File::open(dir)?.sync_all()?;
 
-    store.list()?.iter().filter(|kept| !ids.contains(&kept.id)).try_for_each(|old| store.remove(old.id))?;
+    let listed: HashSet<_> = ids.into_iter().collect();
+    store
+        .list()?
+        .iter()
+        .filter(|kept| !listed.contains(&kept.id))
+        .try_for_each(|old| store.remove(old.id))?;
     let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
     println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
     Ok(())
@@ -102,7 +103,7 @@ fn lock_to_write(dir: &Path) -> Result<File> {
         Ok(()) => Ok(lock),
         Err(TryLockError::Error(error)) => Err(Error::from(error).during(dir.display())),
         Err(TryLockError::WouldBlock) => Err(Error::user(
-            Code::Busy,
+            "busy",
             format!("another backup or a restore is using {}; try again once it has ended", dir.display()),
         )),
     }
@@ -154,27 +155,17 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 /// tables may exist. A backup that lacks the ids of its loads is refused, unless it is to be restored `without_load_ids`.
 pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load_ids: bool) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
-    let Backup {
-        mut tables,
-        views,
-        admins_views,
-        projections,
-        mut closed,
-        access,
-        starts,
-        marks_instants,
-        ..
-    } = read_list(dir)?;
+    let Backup { mut tables, views, admins_views, projections, mut closed, access, starts, .. } =
+        read_list(dir)?;
     if !without_load_ids && starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
         let message = "an earlier release's command made this backup without the ids of the loads, so a load that is in it \
                        counts twice if it is sent again; back up again with this release, or add --without-load-ids";
-        return Err(Error::user(Code::BadBackup, message));
+        return Err(Error::user("bad_backup", message));
     }
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
-        return Err(Error::user(Code::UnknownTable, format!("the backup has no table {name}")));
+        return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
-    let is_named = |name: &str| names.iter().any(|it| it == name || tombstones_owner(name) == Some(it));
-    tables.retain(|table| names.is_empty() || is_named(&table.definition.name));
+    tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
     // Earlier releases allowed some names, time columns and changes of the history's columns that are refused now.
     let mut names = names.to_vec();
     let is_misnamed = |BackedUpTable { definition: it, .. }: &BackedUpTable| {
@@ -192,11 +183,6 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         closed.extend(readers.map(|readers| (name, readers)));
     }
     for table in tables.iter_mut().map(|table| &mut table.definition) {
-        if !marks_instants {
-            let columns =
-                Vec::from_iter(table.schema.fields().iter().map(|column| of_unmarked_table(column)));
-            table.schema = Schema::new_with_metadata(columns, table.schema.metadata().clone()).into();
-        }
         if let Err(error) = table.require_fit_time_column() {
             let warning = format!("{} is restored with no time column: {error}", table.name);
             eprintln!("warning: {}", super::printable_lines(warning));
@@ -216,7 +202,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     for name in tables.iter().map(|table| &table.definition.name).filter(|name| !may_have_own(name)) {
         if client.schema(name).await?.is_some() {
             let advice = "drop it, or name the tables to restore";
-            return Err(Error::user(Code::TableExists, format!("table {name} already exists; {advice}")));
+            return Err(Error::user("table_exists", format!("table {name} already exists; {advice}")));
         }
     }
 
@@ -227,9 +213,6 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
             closed.entry(name.clone()).or_insert_with(|| readers.clone());
         }
-    }
-    for schema in access.schemas().filter(|it| names.iter().any(|name| name.starts_with(&format!("{it}.")))) {
-        client.execute(format!("CREATE SCHEMA IF NOT EXISTS {}", quoted(schema))).await?;
     }
     closed.retain(|name, _| names.is_empty() || names.contains(name));
     if !closed.is_empty() {
@@ -246,7 +229,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
     }
     for table in &tables {
-        let (definition, segments) = (&table.definition, table.segment_files()?);
+        let (definition, ids) = (&table.definition, segment_ids(table)?);
         let pass_over = || {
             println!(
                 "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
@@ -276,31 +259,28 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
             since: Some(client.sources(&definition.name, None).await?.snapshot),
             shard_key: name_of(definition.shard_key),
             time_column: name_of(definition.time_column),
-            primary_key: ballpark_storage::key_names(&definition.schema),
             load_id: Some(load_id),
             ..Load::default()
         };
         let source = || {
             let (dir, schema) = (dir.to_owned(), definition.schema.clone());
-            let batches =
-                segments.clone().into_iter().flat_map(move |segment| -> Box<dyn Iterator<Item = _> + Send> {
-                    match open_segment(&dir, &segment) {
-                        Ok(segment) => Box::new(segment.batches(&schema).map(|batch| compacted(&batch?))),
-                        Err(error) => Box::new(std::iter::once(Err(error))),
+            let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
+                match Store::peek(&dir, id) {
+                    Ok(segment) => {
+                        Box::new(Arc::new(segment).batches(&schema).map(|batch| compacted(&batch?)))
                     }
-                });
+                    Err(error) => Box::new(std::iter::once(Err(error))),
+                }
+            });
             Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
         let loaded = match client.load(&load, source).await {
-            Err(error) if error.code == Code::TableExists && may_have_own(&definition.name) => {
+            Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => {
                 pass_over();
                 continue;
             }
             loaded => loaded.map_err(|error| error.during(&definition.name))?,
         };
-        if let Some(owner) = &table.owner {
-            client.put(&["access", "owners", &definition.name], owner).await?;
-        }
         println!(
             "Restored {} rows into {}.",
             thousands(loaded.rows),
@@ -415,7 +395,7 @@ async fn restore_views(
 fn read_list(dir: &Path) -> Result<Backup> {
     let path = dir.join(LIST_FILE);
     let unusable =
-        |why: &dyn std::fmt::Display| Error::user(Code::BadBackup, format!("{}: {why}", path.display()));
+        |why: &dyn std::fmt::Display| Error::user("bad_backup", format!("{}: {why}", path.display()));
     let mut list: serde_json::Value =
         serde_json::from_slice(&fs::read(&path).map_err(|error| unusable(&error))?)
             .map_err(|error| unusable(&error))?;
@@ -435,14 +415,6 @@ fn checksum(list: &serde_json::Value) -> String {
     format!("{:016x}", xxh3_64(list.to_string().as_bytes()))
 }
 
-fn open_segment(
-    dir: &Path,
-    BackedUpSegment { id, masks, columns }: &BackedUpSegment,
-) -> Result<Arc<Segment>> {
-    let id = *id;
-    let (segment, mut mask) = (Store::peek(dir, id)?, Mask::default());
-    for &file in masks {
-        mask.add(segment.info(), &read_mask_file(&Store::peek(dir, file)?.into(), id)?)?;
-    }
-    Arc::new(segment.masked(mask.into())).mapped(columns.as_ref())
+fn segment_ids(table: &BackedUpTable) -> Result<Vec<SegmentId>> {
+    table.segments.iter().map(|id| id.parse()).collect()
 }

@@ -4,7 +4,7 @@ use std::io::{Cursor, Read, Seek, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_server::{Export, Seal};
 use reqwest::Method;
 use tokio::sync::mpsc;
@@ -22,23 +22,19 @@ const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
     let what =
         if what.trim().contains(char::is_whitespace) { Export::Sql(what) } else { Export::Table(what) };
-    download(client, what, destination).await
-}
-
-pub(super) async fn download(client: &Client, what: Export, destination: String) -> Result<()> {
     if destination.contains("://") && !ballpark_lake::is_remote(&destination) {
-        return Err(Error::user(Code::BadRequest, "export to a file, or to s3://, gs:// or az://"));
+        return Err(Error::user("bad_request", "export to a file, or to s3://, gs:// or az://"));
     }
     if Path::new(&destination)
         .extension()
         .is_some_and(|it| NOT_PARQUET.iter().any(|other| it.eq_ignore_ascii_case(other)))
     {
         let advice = "name it .parquet, or for text use `ballpark query --format csv`";
-        return Err(Error::user(Code::BadRequest, format!("an export is Parquet; {advice}")));
+        return Err(Error::user("bad_request", format!("an export is Parquet; {advice}")));
     }
     // The finished file is renamed to its place, which would put an end to a pipe or a device.
     if std::fs::metadata(&destination).is_ok_and(|it| !it.is_file()) {
-        return Err(Error::user(Code::BadFile, format!("{destination} is not an ordinary file; name one")));
+        return Err(Error::user("bad_file", format!("{destination} is not an ordinary file; name one")));
     }
     let mut failures = 0;
     let (coordinator, mut reply) = loop {
@@ -94,7 +90,7 @@ fn write(mut file: Download, destination: &str) -> Result<()> {
     if ballpark_lake::is_remote(destination) {
         return ballpark_lake::upload(destination, file);
     }
-    let unwritable = |error: std::io::Error| Error::user(Code::BadFile, error).during(destination);
+    let unwritable = |error: std::io::Error| Error::user("bad_file", error).during(destination);
     let folder =
         Path::new(destination).parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let readable = std::os::unix::fs::PermissionsExt::from_mode(0o666);

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_lake::Listing;
 use clap::{CommandFactory, Parser};
 use futures::TryStreamExt;
@@ -47,7 +47,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     if !found.found.is_empty() && !only_reads_them {
         let advice = "make a table of it first, with CREATE TABLE AS or `ballpark load`";
         return Err(Error::user(
-            Code::Unsupported,
+            "unsupported",
             format!("a file cannot be changed, or named in a view; {advice}"),
         ));
     }
@@ -229,7 +229,7 @@ struct Flags {
 
 fn bad_call(why: impl std::fmt::Display) -> Error {
     Error::user(
-        Code::Unsupported,
+        "unsupported",
         format!("{why}. {OPTIONS_ADVICE}. Folders such as year=2026 give columns anyway"),
     )
 }
@@ -250,9 +250,9 @@ impl Files {
         })?;
         let absolute = std::path::absolute(pattern)?;
         let matches =
-            glob::glob(pattern).map_err(|error| Error::user(Code::BadSql, format!("'{pattern}': {error}")));
+            glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
         if !absolute.exists() && matches?.next().is_none() {
-            return Err(Error::user(Code::NotFound, format!("no file matches {}", absolute.display())));
+            return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }
         Ok(Self {
             stem: stem(&absolute),
@@ -291,7 +291,7 @@ impl Files {
                 self.stem
             );
             return Err(Error::user(
-                Code::Unsupported,
+                "unsupported",
                 format!("only the embedded cluster reads files; {advice}"),
             ));
         }

@@ -4,7 +4,7 @@
 //! and the statement's last update says which of the two came first.
 
 use async_stream::try_stream;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,7 +37,7 @@ pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates) -> Result<Updates>
                 }
                 None if is_interrupted => {
                     let message = "interrupted twice; it may have taken effect, so look before you run it again";
-                    Err(Error::user(Code::OutcomeUnknown, message))?;
+                    Err(Error::user("outcome_unknown", message))?;
                 }
                 None => is_interrupted = true,
             }

@@ -21,7 +21,6 @@ mod export;
 mod files;
 mod interrupt;
 mod load;
-mod lost;
 mod query;
 mod shell;
 mod status;
@@ -78,10 +77,6 @@ pub enum Command {
     /// Raise the number of partitions to a power of two, so that more workers share the load. It cannot be lowered
     /// again. Queries and loads carry on while the stored rows are split
     Grow { partitions: u32 },
-    /// Change how many hosts keep each segment. The copies are made or dropped in the background
-    Copies { copies: u32 },
-    /// List the rows of which no copy can be reached, export what is left, or go on without them
-    Lost(lost::Options),
     /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
     Backup {
         #[arg(value_parser = local_folder)]
@@ -150,8 +145,6 @@ impl Command {
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
-            Self::Copies { copies } => Client::from_env()?.set_copies(copies).await,
-            Self::Lost(options) => lost::run(&Client::from_env()?, options).await,
             Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
             Self::Restore { dir, tables, without_load_ids } => {
                 backup::restore(&Client::from_env()?, &dir, &tables, without_load_ids).await

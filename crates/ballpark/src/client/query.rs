@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_finalize::Largest;
 use futures::TryStreamExt;
 use serde_json::Value;
@@ -21,15 +21,9 @@ pub struct Options {
     /// Stop once the largest groups are within this relative error, such as 1% [default: run to exact]
     #[arg(long, value_parser = ballpark_server::parse_share)]
     pub until: Option<f64>,
-    /// How many of the largest groups that is about: a number, or all [default: 20, or all with --share]
-    #[arg(long)]
-    pub largest: Option<Largest>,
-    /// The share of those groups that is enough, such as 95%
-    #[arg(long, value_parser = ballpark_server::parse_share)]
-    pub share: Option<f64>,
-    /// Only these columns must be that close
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
-    pub columns: Vec<String>,
+    /// How many of the largest groups that is about: a number, or all
+    #[arg(long, default_value_t)]
+    pub largest: Largest,
     /// ndjson prints every update, csv the last [default: table on a terminal, otherwise ndjson]
     #[arg(long)]
     pub format: Option<Format>,
@@ -39,7 +33,7 @@ pub struct Options {
     /// Fix the random order
     #[arg(long)]
     pub seed: Option<u64>,
-    /// How many groups an estimate carries, and how many rows the last table shows. An estimate as CSV has them all
+    /// How many groups an estimate carries, and how many rows the last table shows
     #[arg(long)]
     pub max_rows: Option<usize>,
     /// Read at most this share of an input between updates, for demonstrations
@@ -58,7 +52,7 @@ pub enum Format {
 pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let sql = tokio::select! {
         sql = files::load_named(client, sql) => sql?,
-        _ = tokio::signal::ctrl_c() => return Err(Error::user(Code::Cancelled, "the load was cancelled")),
+        _ = tokio::signal::ctrl_c() => return Err(Error::user("cancelled", "the load was cancelled")),
     };
     let on_terminal = stdout().is_terminal();
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
@@ -68,14 +62,9 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let unless_unread = |written: io::Result<()>| {
         written.or_else(|error| (is_unread(&error) || !only_reads).then_some(()).ok_or(error))
     };
-    let Options { until, largest, share, confidence, seed, max_rows, max_step, .. } = *options;
-    let largest = largest.or(share.map(|_| Largest::ALL)).unwrap_or_default();
-    let (share, columns) = (share.unwrap_or(1.0), options.columns.clone());
-    let query = Query { until, largest, share, columns, confidence, seed, max_step, ..Query::new(sql) };
-    // A file that silently lacked groups would mislead.
-    let wants_every_group = format == Format::Csv && until.is_some();
-    let usual_rows = if wants_every_group { usize::MAX } else { query.max_rows.max(largest.count()) };
-    let query = Query { max_rows: max_rows.unwrap_or(usual_rows), ..query };
+    let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
+    let query = Query { until, largest, confidence, seed, max_step, ..Query::new(sql) };
+    let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
 
     let mut last = None;
     let following = async {
@@ -115,7 +104,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
         _ = tokio::signal::ctrl_c(), if only_reads => last.iter_mut().for_each(|update| update.state = State::Cancelled),
     }
 
-    let cancelled = || Error::user(Code::Cancelled, "the query was cancelled");
+    let cancelled = || Error::user("cancelled", "the query was cancelled");
     let last = last.ok_or_else(cancelled)?;
     match (format, &mut screen) {
         (_, Some(screen)) => {
@@ -165,9 +154,6 @@ fn write_csv(update: &Update) -> io::Result<()> {
     }
     if update.state == State::Stopped {
         eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
-        if let Some(notice) = &update.notice {
-            eprintln!("{}", super::table::printable_lines(notice));
-        }
     }
     out.flush()
 }

@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use clap::ValueEnum;
 use console::style;
 use rustyline::error::ReadlineError;
@@ -61,7 +61,7 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         }
         match obey(client, &entry, &mut options).await {
             Err(error) if !interactive => return Err(error),
-            Err(error) if error.code != Code::Cancelled => {
+            Err(error) if error.code != "cancelled" => {
                 eprintln!("{} {}", style("error:").red().bold(), super::printable_lines(error))
             }
             _ => {}
@@ -90,16 +90,16 @@ async fn obey(client: &Client, entry: &str, options: &mut Options) -> Result<()>
         [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options).await?,
         [r"\until", "off"] => options.until = None,
         [r"\until", share] => options.until = Some(ballpark_server::parse_share(share)?),
-        [r"\largest", count] => options.largest = Some(count.parse()?),
+        [r"\largest", count] => options.largest = count.parse()?,
         [r"\format", name] => {
             options.format =
-                Some(Format::from_str(name, true).map_err(|why| Error::user(Code::BadRequest, why))?);
+                Some(Format::from_str(name, true).map_err(|why| Error::user("bad_request", why))?);
         }
         [r"\?" | r"\h" | r"\help"] => println!("{HELP}"),
         _ => {
             let message =
                 format!(r"the shell has no command {}; \? lists those that it has", entry.trim_end());
-            return Err(Error::user(Code::BadRequest, message));
+            return Err(Error::user("bad_request", message));
         }
     }
     Ok(())

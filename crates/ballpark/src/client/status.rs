@@ -1,6 +1,6 @@
 //! `ballpark status`: what is wrong first, then the nodes, the tables and the running queries.
 
-use ballpark_cluster::{UpkeepStatus, Usage};
+use ballpark_cluster::UpkeepStatus;
 use ballpark_server::{NodeStatus, Status};
 use console::{Alignment, style, truncate_str};
 use indicatif::HumanBytes;
@@ -8,23 +8,11 @@ use indicatif::HumanBytes;
 use super::digits::thousands;
 use super::table::{Cells, grid, printable};
 
-/// With more workers than this, only those that need attention are listed, and the fullest in each respect.
+/// With more workers than this, only those that need attention are listed.
 const WORKERS_LISTED: usize = 32;
-/// The shares of a node's cores, memory and disk that are in use.
-const FULLNESS: [fn(&Usage) -> f64; 3] = [
-    |it| it.busy_cores / it.cores as f64,
-    |it| it.memory_bytes as f64 / it.memory_capacity_bytes.max(1) as f64,
-    |it| it.disk.map_or(1.0, |disk| 1.0 - disk.free_bytes as f64 / disk.total_bytes.max(1) as f64),
-];
-const NEARLY_FULL: f64 = 0.9;
 
 pub fn describe(status: &Status) -> String {
-    let fullest = FULLNESS.map(|share| {
-        let share = |node: &NodeStatus| node.usage.as_ref().map_or(0.0, share);
-        status.workers.iter().max_by(|a, b| share(a).total_cmp(&share(b))).map(|worker| &worker.name)
-    });
-    let needs_attention =
-        |worker: &&NodeStatus| !worker.up || worker.retiring || fullest.contains(&Some(&worker.name));
+    let needs_attention = |worker: &&NodeStatus| !worker.up || worker.retiring;
     let workers =
         status.workers.iter().filter(|w| status.workers.len() <= WORKERS_LISTED || needs_attention(w));
     let nodes = status.coordinators.iter().chain(workers).map(|node| {
@@ -38,13 +26,7 @@ pub fn describe(status: &Status) -> String {
             0 => Default::default(),
             segments => [thousands(segments), HumanBytes(node.bytes).to_string()],
         };
-        let host = node.zone.as_deref().map_or(host.clone(), |zone| format!("{host} in {}", printable(zone)));
-        let [cpu, memory, disk] = node.usage.as_ref().map(resources).unwrap_or_default();
-        [name, host, address, state.to_string(), segments, bytes, cpu, memory, disk]
-    });
-    let layouts = status.layouts.iter().map(|layout| {
-        let built = format!("{}%", (100.0 * layout.share) as u32);
-        [printable(&layout.name), built, HumanBytes(layout.bytes).to_string()]
+        [name, host, address, state.to_string(), segments, bytes]
     });
     let tables = status.tables.iter().map(|table| {
         let key = printable(table.shard_key.as_deref().unwrap_or("none"));
@@ -72,13 +54,8 @@ pub fn describe(status: &Status) -> String {
     });
     let sections = [
         summary(status),
-        section(
-            ["node", "host", "address", "state", "segments", "size", "cores busy", "memory", "disk free"],
-            4,
-            nodes.collect(),
-        ),
+        section(["node", "host", "address", "state", "segments", "size"], 4, nodes.collect()),
         section(["table", "shard key", "rows", "size", "segments", "short of copies"], 2, tables.collect()),
-        section(["laid out", "built", "size"], 1, layouts.collect()),
         section(["query", "owner", "state", "sql", "elapsed", "read"], 4, queries.collect()),
     ];
     sections
@@ -89,18 +66,6 @@ pub fn describe(status: &Status) -> String {
         .join("\n")
 }
 
-fn resources(usage: &Usage) -> [String; 3] {
-    let texts = [
-        format!("{:.1} of {}", usage.busy_cores, usage.cores),
-        format!("{} of {}", HumanBytes(usage.memory_bytes), HumanBytes(usage.memory_capacity_bytes)),
-        usage.disk.map_or("no answer".into(), |disk| HumanBytes(disk.free_bytes).to_string()),
-    ];
-    std::array::from_fn(|at| match FULLNESS[at](usage) > NEARLY_FULL {
-        true => style(&texts[at]).yellow().to_string(),
-        false => texts[at].clone(),
-    })
-}
-
 fn summary(status: &Status) -> Vec<String> {
     let Status { snapshot, partitions, copies, workers, tables, .. } = status;
     let up = workers.iter().filter(|worker| worker.up).count();
@@ -108,29 +73,12 @@ fn summary(status: &Status) -> Vec<String> {
         "{up} of {} workers up · {partitions} partitions · {copies} copies wanted · snapshot {snapshot}",
         workers.len()
     )];
-    if let Some(size) = status.catalog_size {
-        let quota =
-            size.quota_bytes.map_or(String::new(), |quota| format!(" of its quota of {}", HumanBytes(quota)));
-        lines.push(format!("The catalog takes {}{quota}.", HumanBytes(size.bytes)));
-    }
     if !status.catalog_answers {
         lines.push(style("The catalog does not answer: no load or new query can start.").red().to_string());
     }
     let unreachable: usize = tables.iter().map(|table| table.unreachable).sum();
     if unreachable > 0 {
-        lines.push(
-            style(format!(
-                "{unreachable} segments have no copy that answers. `ballpark lost` says which rows they hold."
-            ))
-            .red()
-            .to_string(),
-        );
-    }
-    let in_one_zone: usize = tables.iter().map(|table| table.in_one_zone).sum();
-    if in_one_zone > 0 {
-        lines.push(
-            style(format!("{in_one_zone} segments can be reached in one zone only.")).yellow().to_string(),
-        );
+        lines.push(style(format!("{unreachable} segments have no copy that answers.")).red().to_string());
     }
     lines.push(repair(status));
     if status.segments_to_split > 0 {
@@ -156,7 +104,7 @@ fn repair(Status { tables, workers, upkeep, .. }: &Status) -> String {
             short if upkeep.unreachable_segments > 0 && workers.iter().all(|worker| worker.up) => {
                 let lost = upkeep.unreachable_segments;
                 let warning = format!(
-                    "{short} segments are short of copies, and no worker has a sound one of {lost} of them. See `ballpark lost`."
+                    "{short} segments are short of copies, and no worker has a sound one of {lost} of them."
                 );
                 return style(warning).red().to_string();
             }
@@ -167,11 +115,7 @@ fn repair(Status { tables, workers, upkeep, .. }: &Status) -> String {
 }
 
 /// The first `words` columns hold words, and the rest numbers.
-pub(super) fn section<const N: usize>(
-    headings: [&str; N],
-    words: usize,
-    rows: Vec<[String; N]>,
-) -> Vec<String> {
+fn section(headings: [&str; 6], words: usize, rows: Vec<[String; 6]>) -> Vec<String> {
     if rows.is_empty() {
         return Vec::new();
     }

@@ -11,7 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogKind, Folder, Up, down};
@@ -44,7 +44,7 @@ impl Embedded {
         }
         let complaint = holder.wait_with_output()?.stderr;
         let complaint = String::from_utf8_lossy(&complaint);
-        let error = Error::user(Code::NodeFailed, complaint.trim().trim_start_matches("error: "));
+        let error = Error::user("node_failed", complaint.trim().trim_start_matches("error: "));
         Err(error.during("BALLPARK_URL is not set, and the embedded cluster did not start"))
     }
 }
@@ -85,8 +85,7 @@ fn folder() -> Result<PathBuf> {
     let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
     let data = || variable("XDG_DATA_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/share")));
     let dir = variable("BALLPARK_HOME").or_else(|| Some(data()?.join("ballpark")));
-    let dir =
-        dir.ok_or_else(|| Error::user(Code::BadSettings, "set BALLPARK_HOME to a folder for its data"))?;
+    let dir = dir.ok_or_else(|| Error::user("bad_settings", "set BALLPARK_HOME to a folder for its data"))?;
     Ok(std::path::absolute(dir)?)
 }
 
@@ -95,7 +94,6 @@ fn one_worker(dir: &Path) -> Up {
         folder: Folder { dir: dir.into() },
         workers: 1,
         hosts: None,
-        zones: None,
         coordinators: 1,
         copies: 1,
         catalog: CatalogKind::Embedded,

@@ -11,7 +11,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use ballpark_cluster::{has_joined, has_marks};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::io::AsyncReadExt;
@@ -136,10 +136,7 @@ pub async fn ready(cluster: &Manifest, node: &Node, mut child: Child) -> Result<
         return Ok(());
     }
     let (name, status) = (&node.name, child.wait().await?);
-    Err(Error::user(
-        Code::NodeFailed,
-        format!("{name} did not start ({status}). {}", last_words(cluster, node)),
-    ))
+    Err(Error::user("node_failed", format!("{name} did not start ({status}). {}", last_words(cluster, node))))
 }
 
 pub fn last_words(cluster: &Manifest, node: &Node) -> String {
@@ -192,5 +189,5 @@ async fn end(cluster: &Manifest, nodes: &[&Node], drains: bool) -> Result<()> {
             return Ok(());
         }
     }
-    Err(Error::transient(Code::NodeStuck, "some nodes are still running, even after SIGKILL"))
+    Err(Error::transient("node_stuck", "some nodes are still running, even after SIGKILL"))
 }

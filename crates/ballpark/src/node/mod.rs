@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ballpark_cluster::ExactLimits;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::create_synced_folder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -91,7 +91,7 @@ impl AddressFlags {
         let bound = listener.local_addr()?;
         if bound.ip().is_unspecified() && self.advertise.is_none() {
             return Err(Error::user(
-                Code::BadSettings,
+                "bad_settings",
                 format!("nobody can connect to {bound}; add --advertise"),
             ));
         }
@@ -110,7 +110,7 @@ fn listen(address: SocketAddr) -> Result<TcpListener> {
 fn occupy(dir: &Path) -> Result<File> {
     let open = || create_synced_folder(dir).and_then(|()| File::open(dir));
     let folder = open().map_err(|error| Error::from(error).during(format!("opening {}", dir.display())))?;
-    let taken = |_| Error::user(Code::BadSettings, format!("another node is using {}", dir.display()));
+    let taken = |_| Error::user("bad_settings", format!("another node is using {}", dir.display()));
     folder.try_lock().map_err(taken)?;
     Ok(folder)
 }

@@ -28,9 +28,6 @@ pub struct WorkerCommand {
     /// The machine that this runs on. Copies go to different hosts, so the workers of one machine must agree
     #[arg(long, env = "BALLPARK_HOST")]
     host: String,
-    /// The rack or availability zone of that machine. Copies go to different zones [default: each host is its own]
-    #[arg(long, env = "BALLPARK_ZONE")]
-    zone: Option<String>,
     /// The HOST:PORT at which some coordinators listen for nodes, with commas
     #[arg(long, env = "BALLPARK_JOIN", value_delimiter = ',', default_value = "127.0.0.1:7701")]
     join: Vec<String>,
@@ -68,8 +65,7 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, memory, host, zone, join, cache_dir, threads, crowded, shuffle_memory } =
-            self;
+        let Self { node, addresses, memory, host, join, cache_dir, threads, crowded, shuffle_memory } = self;
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
@@ -78,7 +74,6 @@ impl WorkerCommand {
         let options = WorkerOptions {
             name: node.name,
             host,
-            zone: zone.filter(|zone| !zone.is_empty()),
             address,
             cache_dir: cache_dir.unwrap_or(node.data_dir.join("cache")),
             dir: node.data_dir,

@@ -93,7 +93,7 @@ fn an_acknowledged_load_outlives_whatever_was_not_synced() -> Result<()> {
     // Either host will do, before the other can make up for anything.
     for (worker, other) in [("worker-0", "worker-1"), ("worker-1", "worker-0")] {
         ["coordinator-0", worker].iter().try_for_each(|node| cluster.start(node))?;
-        harness.check_both_paths(TOTALS).with_context(|| format!("without {other}"))?;
+        harness.check(TOTALS).with_context(|| format!("without {other}"))?;
         cluster.down()?;
     }
     Ok(())

@@ -87,48 +87,6 @@ fn check_every_kind(flags: &str) -> Result<()> {
     Ok(())
 }
 
-/// Both sides are summed by key at their owners, under labels of texts and NULLs that are few or many.
-#[test]
-fn sides_that_are_summed_by_key_are_exact() -> Result<()> {
-    let groups = [
-        "t.g, b.g",
-        "b.k % 7, CASE WHEN b.v % 3 > 0 THEN 'a text of some length ' || b.v % 3 END",
-        "NULLIF(LEFT(t.name, 2), 'k1'), NULLIF(RIGHT(b.name, 2), '11')",
-        "t.g, b.g + 1",
-    ];
-    for flags in ["--workers 3", "--workers 2 --worker-flag=--shuffle-memory=0"] {
-        let harness = start(flags)?;
-        for (groups, condition) in groups.into_iter().zip(["", "AND b.g <= t.g", "", "AND b.g = t.g"]) {
-            let sql = format!(
-                "SELECT {groups}, COUNT(*), SUM(t.v * b.v), AVG(t.v / 3 - b.v) \
-                 FROM trips t JOIN bids b ON b.k = t.k {condition} GROUP BY 1, 2"
-            );
-            check(&harness, request(&sql, &[]))?;
-        }
-    }
-    Ok(())
-}
-
-/// Left to pace itself, a join samples both sides, and then reads them again with the right side whole.
-#[test]
-fn a_join_that_restarts_counts_each_pair_once() -> Result<()> {
-    let harness = Harness::start("--workers 2 --partitions 2")?;
-    for (table, rows) in [("trips", 1_500_000), ("bids", 1_400_000)] {
-        let rows = format!(
-            "SELECT i AS id, (hash(i, {rows}) % 20000)::BIGINT AS k, i % 100 * IF(i % 9973 = 0, 50, 1) AS v \
-             FROM range({rows}) r(i)"
-        );
-        harness.load(table, &rows, "--shard-key id")?;
-    }
-    let sql = "SELECT COUNT(*), SUM(t.v), SUM(b.v) FROM trips t JOIN bids b ON b.k = t.k";
-    let mut request = request(sql, &["outlier_search"]);
-    request["max_step"] = Value::Null;
-    let first = read_until(&mut harness.client().query(request.clone())?, Update::states_an_interval)?;
-    ensure!(first.inputs.values().all(|&read| read < 1.0), "at {:?}", first.inputs);
-    ensure!(!check(&harness, request)?.contains("gathering"), "outliers were searched for");
-    Ok(())
-}
-
 /// An inner, a left, a semi and an anti join.
 fn every_kind(on: &str) -> [String; 4] {
     let measures = "t.g, COUNT(*), SUM(t.v)";
@@ -236,7 +194,7 @@ fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
     Ok(())
 }
 
-/// Every worker both sends and owns. An inner join loses one while both sides are partly read and blocks are
+/// Every worker both sends and owns. An inner join loses one while both sides are partly read and parcels are
 /// everywhere, and another once the right side is whole and its filters are out.
 fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     let harness = start("--workers 4 --copies 3")?;
@@ -272,7 +230,7 @@ fn in_small_rounds(sql: &str) -> Value {
     request
 }
 
-/// Merging nodes then take over their children's blocks, and are lost with them.
+/// Merging nodes then take over their children's parcels, and are lost with them.
 #[test]
 fn a_join_under_a_merge_tree_is_exact_whoever_is_lost() -> Result<()> {
     let harness = start("--workers 40 --partitions 64")?;
@@ -302,6 +260,6 @@ fn paused_workers_are_done_without() -> Result<()> {
 }
 
 #[test]
-fn a_worker_that_comes_back_has_lost_its_blocks_and_nothing_else() -> Result<()> {
+fn a_worker_that_comes_back_has_lost_its_parcels_and_nothing_else() -> Result<()> {
     survive(|harness, worker| harness.cluster.kill(worker).and_then(|()| harness.cluster.start(worker)))
 }

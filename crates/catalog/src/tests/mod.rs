@@ -2,11 +2,9 @@
 
 mod commits;
 mod embedded;
-mod masks;
 mod placement;
 mod replicas;
 mod segments;
-mod zones;
 
 use crate::Worker;
 
@@ -14,7 +12,6 @@ fn worker(number: usize, host: usize) -> Worker {
     Worker {
         name: format!("worker-{number}"),
         host: format!("host-{host}"),
-        zone: None,
         address: format!("127.0.0.1:{}", 10_000 + number),
         disk: format!("disk-{number}"),
         joined: 0,

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 
 /// Enough for a user to write all that they may keep, four times over.
@@ -27,7 +27,7 @@ impl Allowances {
         let next = *whole_at.get(user).unwrap_or(&now) + earned_in(LEAST_BYTES.max(bytes as u64));
         if let Some(wait) = (next - now).checked_sub(earned_in(BURST_BYTES)) {
             let message = format!("{user} has saved too much lately; try again in {} s", wait.as_secs() + 1);
-            return Err(Error::transient(Code::Overloaded, message));
+            return Err(Error::transient("overloaded", message));
         }
         whole_at.insert(user.into(), next);
         Ok(())

@@ -5,11 +5,8 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
-use ballpark_catalog::{
-    Access, GROUP, PUBLIC, Privilege, QUERY_HISTORY, SearchPath, Setting, Snapshot, USER, Viewer,
-    personal_schema_of, private_schema, staged_for, tombstones_owner,
-};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{Access, GROUP, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer};
+use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::SnapshotId;
@@ -41,9 +38,6 @@ pub struct Caller {
     /// What the caller's statements read in place of the newest snapshot, in a transaction that changes nothing.
     #[serde(skip)]
     pub snapshot: Option<SnapshotId>,
-    /// That of the caller's connection. [`Self::sight_of`] adds their private schema.
-    #[serde(skip)]
-    pub search_path: Arc<SearchPath>,
 }
 
 impl Caller {
@@ -55,7 +49,6 @@ impl Caller {
             needs_prefix: false,
             statement_timeout: None,
             snapshot: None,
-            search_path: Arc::default(),
         }
     }
 
@@ -83,37 +76,7 @@ impl Caller {
 
     /// What a statement of this caller's is planned on. The grants are those of `latest`.
     pub fn sight_of(&self, snapshot: &Snapshot, latest: &Arc<Snapshot>) -> Arc<Snapshot> {
-        let path =
-            SearchPath { private: Some(private_schema(&self.name)), ..SearchPath::clone(&self.search_path) };
-        Snapshot { search_path: path.into(), ..snapshot.clone() }
-            .seen_by(Arc::new(self.clone()), latest.clone())
-    }
-
-    /// Whether it is this user's private schema, or this connection's temporary one.
-    fn is_own_schema(&self, schema: &str) -> bool {
-        schema == private_schema(&self.name) || self.search_path.temporary.as_deref() == Some(schema)
-    }
-
-    /// Whether they may create, change and drop the tables of a schema, whatever their role.
-    pub fn manages_schema(&self, access: &Access, schema: &str) -> bool {
-        self.is_own_schema(schema)
-            || access.schemas.creators.get(schema).is_some_and(|all| all.iter().any(|it| self.is(it)))
-    }
-
-    fn manages(&self, access: &Access, table: &str) -> bool {
-        self.manages_schema(access, access.schemas.split(table).0)
-    }
-
-    /// As [`Self::require`], for what is done to one table or view. Whoever manages its schema needs no role.
-    pub fn require_on(&self, access: &Access, table: &str, role: Role, action: &str) -> Result<()> {
-        if self.manages(access, table) { Ok(()) } else { self.require(role, action) }
-    }
-
-    /// Before a table is dropped or replaced.
-    pub fn require_drop(&self, table: &str, now: &Snapshot) -> Result<()> {
-        let owner = now.tables.get(table).and_then(|table| now.access.schemas.owners.get(&table.id));
-        let role = if owner == Some(&self.name) { Role::Loader } else { Role::Admin };
-        self.require_on(&now.access, table, role, "drop tables that others have made")
+        snapshot.seen_by(Arc::new(self.clone()), latest.clone())
     }
 
     /// A `max_queries` of 0 is how a session is ended before its time, so it refuses more than queries.
@@ -123,13 +86,11 @@ impl Caller {
         }
         let name = &self.name;
         let advice = format!("ask an admin for ALTER USER \"{}\" SET max_queries", self.grantee());
-        Err(Error::user(Code::TooManyQueries, format!("{name} is shut out, by a max_queries of 0; {advice}")))
+        Err(Error::user("too_many_queries", format!("{name} is shut out, by a max_queries of 0; {advice}")))
     }
 
     pub fn may_read(&self, access: &Access, relation: &str) -> bool {
-        self.role == Role::Admin
-            || personal_schema_of(relation).is_some_and(|it| self.is_own_schema(it))
-            || access.readers_of(relation).iter().any(|reader| self.is(reader))
+        self.role == Role::Admin || access.readers_of(relation).iter().any(|reader| self.is(reader))
     }
 
     pub fn require_read(&self, access: &Access, relation: &str) -> Result<()> {
@@ -137,13 +98,9 @@ impl Caller {
             return Ok(());
         }
         let name = &self.name;
-        if personal_schema_of(relation).is_some() {
-            let message = format!("{name} may not read the tables of another user or connection");
-            return Err(Error::user(Code::Forbidden, message));
-        }
         let advice =
             format!("an admin can allow it: GRANT SELECT ON \"{relation}\" TO \"{}\"", self.grantee());
-        Err(Error::user(Code::Forbidden, format!("{name} may not read {relation}; {advice}")))
+        Err(Error::user("forbidden", format!("{name} may not read {relation}; {advice}")))
     }
 
     /// Besides whatever role the change takes.
@@ -151,44 +108,7 @@ impl Caller {
         if relation == QUERY_HISTORY {
             self.require(Role::Admin, "do more than read the history of queries")?;
         }
-        if tombstones_owner(staged_for(relation)).is_some() {
-            self.require(Role::Admin, "change the deleted keys of a table")?;
-        }
         self.require_read(access, relation)
-    }
-
-    /// Whether their role or a grant gives it. Using it also takes what [`Self::require_write`] asks for, so a writer can
-    /// learn nothing from a condition, a count or an error that they could not have selected.
-    pub fn has_privilege(&self, access: &Access, table: &str, privilege: Privilege) -> bool {
-        let role = if privilege == Privilege::Insert { Role::Loader } else { Role::Admin };
-        self.role >= role
-            || self.manages(access, table)
-            || access.writers.of(table).iter().any(|(it, to)| *it == privilege && self.is(to))
-    }
-
-    pub fn require_privileges(&self, access: &Access, table: &str, privileges: &[Privilege]) -> Result<()> {
-        let lacking = privileges.iter().filter(|&&it| !self.has_privilege(access, table, it));
-        let lacking = lacking.map(|it| it.name()).collect::<Vec<_>>().join(", ");
-        if lacking.is_empty() {
-            return Ok(());
-        }
-        let (name, table) = (&self.name, staged_for(table));
-        let role = if lacking == Privilege::Insert.name() { "loader" } else { "admin" };
-        let grant = format!("GRANT {lacking} ON \"{table}\" TO \"{}\"", self.grantee());
-        Err(Error::user(
-            Code::Forbidden,
-            format!("{name} may not change {table} so: that takes the {role} role, or {grant}"),
-        ))
-    }
-
-    /// Before rows are added by any kind of load. A grant is for a table that exists, and only a loader creates one.
-    pub fn require_load(&self, table: &str, latest: &Arc<Snapshot>) -> Result<()> {
-        self.require_privileges(&latest.access, table, &[Privilege::Insert])?;
-        ballpark_sql::require_writable(table, &self.sight_of(latest, latest))?;
-        match latest.tables.contains_key(staged_for(table)) {
-            true => Ok(()),
-            false => self.require_on(&latest.access, table, Role::Loader, "create tables"),
-        }
     }
 
     /// The snapshot without what this caller may not read, for lists of tables.
@@ -229,10 +149,7 @@ impl Caller {
             return Ok(());
         }
         let role = format!("{role:?}").to_lowercase();
-        Err(Error::user(
-            Code::Forbidden,
-            format!("{} may not {action}: that takes the {role} role", self.name),
-        ))
+        Err(Error::user("forbidden", format!("{} may not {action}: that takes the {role} role", self.name)))
     }
 
     /// Whether this caller may see, cancel and resume the queries of `owner`.

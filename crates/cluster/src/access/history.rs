@@ -14,13 +14,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
-use ballpark_catalog::{Alteration, Change, Definition, QUERY_HISTORY, Table};
-use ballpark_error::{Code, Error, Result};
-use ballpark_plan::{Statement, Write};
-use ballpark_storage::{ColumnDefault, added_column, omitted_values, stored_schema};
+use ballpark_catalog::{Change, QUERY_HISTORY};
+use ballpark_error::{Error, Result};
+use ballpark_plan::{CorrectionPlan, Statement, Write};
+use ballpark_storage::stored_schema;
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -58,9 +58,6 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// What is left after that has so long to reach the catalog.
 const STASH_WITHIN: Duration = Duration::from_secs(2);
 
-/// The table has always had so many columns. One that lacks the later ones, as from an old backup, is given them.
-const FIRST_COLUMNS: usize = 13;
-
 /// A row of the table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HistoryEntry {
@@ -79,11 +76,6 @@ pub struct HistoryEntry {
     pub usable_ms: Option<u64>,
     pub rows_read: Option<u64>,
     pub bytes_moved: Option<u64>,
-    pub cpu_ms: Option<u64>,
-    pub waiting_ms: Option<u64>,
-    pub memory_bytes: Option<u64>,
-    pub slowest_node: Option<String>,
-    pub steps: Option<String>,
 }
 
 impl HistoryEntry {
@@ -113,8 +105,6 @@ impl HistoryEntry {
             &["began"].map(of(DataType::Timestamp(TimeUnit::Microsecond, None)))[..],
             &texts.map(of(DataType::Utf8)),
             &["elapsed_ms", "usable_ms", "rows_read", "bytes_moved"].map(of(DataType::Int64)),
-            &["cpu_ms", "waiting_ms", "memory_bytes"].map(of(DataType::Int64)),
-            &["slowest_node", "steps"].map(of(DataType::Utf8)),
         ];
         Schema::new(fields.concat()).into()
     }
@@ -168,7 +158,7 @@ impl History {
     fn adopt(&self, HandOver { id, lines }: HandOver) -> Result<()> {
         let _file = self.file.lock();
         if self.is_stopping.load(SeqCst) {
-            return Err(Error::transient(Code::Unreachable, "it is stopping too"));
+            return Err(Error::transient("unreachable", "it is stopping too"));
         }
         self.make_folder()?;
         let draft = self.dir.with_file_name(DRAFT);
@@ -246,7 +236,7 @@ impl Coordinator {
             };
             if !is_taken {
                 if is_small && !has_table {
-                    return Err(Error::transient(Code::Unreachable, "no other coordinator is serving"));
+                    return Err(Error::transient("unreachable", "no other coordinator is serving"));
                 }
                 self.load_history_file(&path).await?;
             }
@@ -260,7 +250,7 @@ impl Coordinator {
             let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
             let has_room = stashed as u64 + fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
             let Some(id) = id_of(&path).filter(|_| has_room && self.has_caught_up()) else {
-                return Err(Error::transient(Code::CatalogUnavailable, "the catalog cannot take the file"));
+                return Err(Error::transient("catalog_unavailable", "the catalog cannot take the file"));
             };
             let change = Change::StashHistory { id: id.as_u128(), lines: fs::read(&path)? };
             let version = self.catalog.commit(change).await?.version;
@@ -359,15 +349,8 @@ impl Coordinator {
     }
 
     async fn load_history_lines(&self, load_id: String, lines: impl BufRead + Send) -> Result<()> {
-        if let Some(table) = self.catalog.latest().await?.tables.get(QUERY_HISTORY)
-            && let Some(alteration) = adding_later_columns(table)?
-            && let Err(error) = self.catalog.commit(alteration).await
-        {
-            // Most likely another coordinator has just added them.
-            tracing::info!(%error, "could not add columns to the history of queries");
-        }
         // An admin may have added columns to the table, or made it anew.
-        let table = self.catalog.known().tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
+        let table = self.catalog.latest().await?.tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
         let request = LoadRequest {
             table: QUERY_HISTORY.into(),
             time_column: table.is_none().then(|| "began".into()),
@@ -389,16 +372,6 @@ impl Coordinator {
     }
 }
 
-fn adding_later_columns(table: &Table) -> Result<Option<Change>> {
-    let (wanted, mut fields) = (stored_schema(&HistoryEntry::schema())?, table.schema.fields().to_vec());
-    let lacking = wanted.fields().iter().filter(|field| table.schema.field_with_name(field.name()).is_err());
-    fields.extend(lacking.map(|field| added_column(Field::clone(field), &ColumnDefault::NULL).into()));
-    let has_more = fields.len() > table.schema.fields().len();
-    let schema = Schema::new_with_metadata(fields, table.schema.metadata().clone()).into();
-    Ok(has_more
-        .then(|| Change::Alter(Alteration::new(table, Definition { schema, ..table.definition() }).into())))
-}
-
 fn id_of(file: &Path) -> Option<uuid::Uuid> {
     file.file_name()?.to_str()?.parse().ok()
 }
@@ -408,14 +381,9 @@ pub(super) fn require_intact(statement: &Statement) -> Result<()> {
     let (name, columns) = match statement {
         Statement::CreateTable { name, schema, .. } => (name, Some(schema)),
         Statement::Write(write) => match write.as_ref() {
-            Write::Define { change: Change::Alter(it), .. } => (&it.becomes.name, Some(&it.becomes.schema)),
-            Write::Define { change: Change::ReplaceTable(it), .. } => {
-                (&it.table.name, Some(&it.table.schema))
+            Write::Correct(CorrectionPlan { table, becomes, .. }) if table.definition() != *becomes => {
+                (&becomes.name, Some(&becomes.schema))
             }
-            Write::Define {
-                change: Change::Schema(ballpark_catalog::SchemaChange::RenameView { to, .. }),
-                ..
-            } => (to, None),
             Write::Append { table, creates: true, .. } => (&table.name, Some(&table.schema)),
             Write::Define { change: Change::CreateView { name, .. }, .. } => (name, None),
             _ => return Ok(()),
@@ -435,17 +403,17 @@ pub fn require_history_columns(name: &str, columns: Option<&SchemaRef>) -> Resul
         let kept = columns.and_then(|columns| columns.field_with_name(needed.name()).ok());
         kept.is_some_and(|kept| kept.data_type() == needed.data_type())
     };
-    if needed.fields().iter().take(FIRST_COLUMNS).all(is_kept) {
+    if needed.fields().iter().all(is_kept) {
         return Ok(());
     }
     let advice = "you can add columns to it, empty one with UPDATE, or drop the table";
     Err(Error::user(
-        Code::Unsupported,
+        "unsupported",
         format!("{QUERY_HISTORY} must keep the columns that are recorded in it; {advice}"),
     ))
 }
 
-/// In the columns of `table`. Those that an entry has nothing for take their defaults.
+/// In the columns of `table`. Those that an entry has nothing for are NULL.
 fn batch(lines: &[Vec<u8>], table: &SchemaRef) -> Result<RecordBatch> {
     let entries = lines.iter().filter(|line| !line.is_empty()).filter_map(|line| entry_of(line));
     let mut decoder = arrow::json::ReaderBuilder::new(HistoryEntry::schema())
@@ -455,9 +423,9 @@ fn batch(lines: &[Vec<u8>], table: &SchemaRef) -> Result<RecordBatch> {
     let rows = decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(HistoryEntry::schema()));
     let column = |field: &FieldRef| {
         let own = rows.column_by_name(field.name()).and_then(|own| cast(own, field.data_type()).ok());
-        own.map_or_else(|| omitted_values(field, rows.num_rows()), Ok)
+        own.unwrap_or_else(|| new_null_array(field.data_type(), rows.num_rows()))
     };
-    Ok(RecordBatch::try_new(table.clone(), table.fields().iter().map(column).collect::<Result<_>>()?)?)
+    Ok(RecordBatch::try_new(table.clone(), table.fields().iter().map(column).collect())?)
 }
 
 /// `None` if the line is torn or damaged. Those of earlier releases have no checksum.

@@ -6,24 +6,18 @@
 mod allowance;
 mod caller;
 pub(crate) mod history;
-mod quota;
 mod statements;
-pub(crate) mod temporary;
 
 use std::time::SystemTime;
 
-use ballpark_catalog::{
-    AccessChange, Catalog, Change, SavedQuery, SchemaChange, Snapshot, personal_schema_of,
-};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{AccessChange, Change, SavedQuery, Snapshot};
+use ballpark_error::{Error, Result};
 use ballpark_plan::{Avoided, Statement};
 
 pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
-pub(crate) use self::quota::Quota;
 pub(crate) use self::statements::lists_projections;
 pub use self::statements::read as read_setting;
-pub use self::temporary::{TemporarySchema, TemporarySchemas};
 use crate::Coordinator;
 
 /// `snapshot` is from [`Caller::sight_of`].
@@ -48,17 +42,6 @@ pub(crate) fn plan(
     }
 }
 
-/// Lets a loader drop the table, if the entry of this version made it. If that cannot be recorded, only an admin can.
-pub(crate) async fn record_owner(catalog: &Catalog, maker: &Caller, table: &str, version: u64) {
-    let is_new = catalog.known().tables.get(table).is_some_and(|table| table.id == version);
-    if is_new && maker.role == Role::Loader && personal_schema_of(table).is_none() {
-        let change = SchemaChange::SetOwner { table_id: version, owner: maker.name.clone() };
-        if let Err(error) = catalog.commit(Change::Schema(change)).await {
-            tracing::warn!(table, %error, "could not record the owner of a table");
-        }
-    }
-}
-
 impl Coordinator {
     /// The caller's own, and those shared with their groups.
     pub async fn saved_queries(&self, caller: &Caller) -> Result<Vec<SavedQuery>> {
@@ -76,7 +59,7 @@ impl Coordinator {
         if let Some(team) = query.team.as_ref().filter(|team| !caller.is(team) && caller.role != Role::Admin)
         {
             return Err(Error::user(
-                Code::Forbidden,
+                "forbidden",
                 format!("{} is not in {team}, and so cannot share with it", caller.name),
             ));
         }
@@ -90,7 +73,7 @@ impl Coordinator {
 
     pub async fn unsave_query(&self, name: String, caller: &Caller) -> Result<()> {
         if !self.saved_queries(caller).await?.iter().any(|it| it.owner == caller.name && it.name == name) {
-            return Err(Error::user(Code::NotFound, format!("you have saved no query as {name}")));
+            return Err(Error::user("not_found", format!("you have saved no query as {name}")));
         }
         self.allowances.spend(&caller.name, name.len())?;
         self.define(Change::Access(AccessChange::Unsave { owner: caller.name.clone(), name })).await

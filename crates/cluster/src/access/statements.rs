@@ -3,14 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use ballpark_catalog::{
-    Access, AccessChange, PUBLIC, Privilege, Setting, Snapshot, WriteGrant, all_tables_in,
-    personal_schema_of, schema_granted_by,
-};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{Access, AccessChange, PUBLIC, Setting, Snapshot};
+use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
-use ballpark_sql::{require_same_relation, resolve};
-use datafusion::sql::sqlparser::ast::Ident;
+use ballpark_sql::require_same_relation;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
 use itertools::Itertools;
@@ -19,17 +15,14 @@ use super::caller::may_be_the_same;
 use super::{Caller, Role};
 
 const FORMS: &str = "GRANT SELECT ON table, ... TO name, ...; REVOKE SELECT ON table, ... FROM name, ...; \
-                     the same with any of SELECT, INSERT, UPDATE and DELETE, or with ALL; \
                      ALTER USER name SET setting = value; ALTER USER name RESET setting. \
-                     GRANT CREATE ON SCHEMA name TO name. \
-                     Write ALL TABLES [IN SCHEMA name] for every table, PUBLIC for everybody, and \"ada@example.com\" in quotes";
+                     Write ALL TABLES for every table, PUBLIC for everybody, and \"ada@example.com\" in quotes";
 
-const SETTINGS: [(&str, Setting); 5] = [
+const SETTINGS: [(&str, Setting); 4] = [
     ("until", Setting::Until),
     ("confidence", Setting::Confidence),
     ("max_queries", Setting::MaxQueries),
     ("statement_timeout", Setting::StatementTimeout),
-    ("private_quota", Setting::PrivateQuota),
 ];
 
 /// `None` for any other statement.
@@ -38,45 +31,36 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
     let words: Vec<_> = words.iter().map(String::as_str).collect();
     let change = match words[..] {
         ["show", "grants"] => return grants(caller, access).map(Some),
-        ["show", "write", "grants"] => return write_grants(caller, access).map(Some),
         ["show", "user", "settings"] => return settings(caller, access).map(Some),
-        ["revoke", ref rest @ ..] if rest.iter().take_while(|it| **it != "on").contains(&"usage") => {
-            let advice = "to close one, REVOKE SELECT ON ALL TABLES IN SCHEMA name";
-            return Err(Error::user(
-                Code::Unsupported,
-                format!("everybody has USAGE on every schema; {advice}"),
-            ));
-        }
-        [verb @ ("grant" | "revoke"), ref rest @ ..] => {
-            grant(verb == "grant", rest, sql, snapshot).transpose()?
-        }
+        [verb @ ("grant" | "revoke"), ref rest @ ..] => grant(verb == "grant", rest, sql),
         ["alter", "user" | "role" | "group", ref rest @ ..] => set(rest)?,
         _ => return Ok(None),
     };
     caller.require(Role::Admin, "change grants or settings")?;
-    let change = change.ok_or_else(|| Error::user(Code::BadSql, format!("the forms are: {FORMS}")))?;
-    if let Some((_, grantees)) = change.names() {
+    let change = change.ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))?;
+    if let AccessChange::Grant { .. } = change {
         require_same_relations(sql, snapshot)?;
-        // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
-        if grantees.iter().any(|it| it == "all") && !quotes(sql, "all") {
-            let advice = "write PUBLIC for everybody, and name those who have grants of their own";
-            return Err(Error::user(Code::BadSql, format!("a grant is not to or from ALL; {advice}")));
-        }
-    }
-    if let Some((named, granted, verb)) = misspelt(&change, access) {
-        let message = format!(
-            "that would take nothing from \"{named}\", who may {verb} on by the grant to \"{granted}\""
-        );
-        return Err(Error::user(
-            Code::BadRequest,
-            format!("{message}; name that one too, as SHOW GRANTS has it"),
-        ));
     }
     match &change {
+        // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
+        AccessChange::Grant { grantees, .. }
+            if grantees.iter().any(|it| it == "all") && !quotes(sql, "all") =>
+        {
+            let advice = "write PUBLIC for everybody, and name those who have grants of their own";
+            Err(Error::user("bad_sql", format!("a grant is not to or from ALL; {advice}")))
+        }
+        AccessChange::Grant { relations, grantees, may_read: false }
+            if let Some((named, granted)) = misspelt(relations, grantees, access) =>
+        {
+            let message = format!(
+                "that would take nothing from \"{named}\", who may read on by the grant to \"{granted}\""
+            );
+            Err(Error::user("bad_request", format!("{message}; name that one too, as SHOW GRANTS has it")))
+        }
         AccessChange::Set { .. } if caller.require_not_shut_out(&access.after(&change)).is_err() => {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
             Err(Error::user(
-                Code::BadRequest,
+                "bad_request",
                 format!("that would shut you out, with no way to undo it; {advice}"),
             ))
         }
@@ -84,30 +68,18 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
     }
 }
 
-/// One of those whom a REVOKE names, another spelling of them whose grant it would leave, and what that grant allows.
-fn misspelt<'a>(change: &'a AccessChange, access: &'a Access) -> Option<(&'a str, &'a str, &'static str)> {
-    let (relations, grantees) = change.names()?;
-    let (relations, mut holders) = (access.reached_by(relations), Vec::new());
-    if let AccessChange::GrantCreate { gives: false, .. } = change {
-        let creators = relations.iter().filter_map(|it| access.schemas.creators.get(schema_granted_by(it)?));
-        holders.extend(creators.flatten().map(|creator| (creator, "create")));
-    }
-    if let Some(AccessChange::Grant { may_read: false, .. }) = change.of_reading() {
-        let of_all =
-            access.readers.values().chain([&access.default_readers]).filter(|_| relations.is_empty());
-        let readers = relations.iter().map(|name| access.readers_of(name)).chain(of_all).flatten();
-        holders.extend(readers.map(|reader| (reader, "read")));
-    }
-    if let AccessChange::GrantWrites(WriteGrant { privileges, gives: false, .. }) = change {
-        let writers = &access.writers;
-        let of_all = writers.named.values().chain([&writers.default]).filter(|_| relations.is_empty());
-        let grants = relations.iter().map(|name| writers.of(name)).chain(of_all).flatten();
-        holders.extend(grants.filter(|(it, _)| privileges.contains(it)).map(|(_, writer)| (writer, "write")));
-    }
-    holders.retain(|(holder, _)| !grantees.contains(holder));
-    let found =
-        grantees.iter().cartesian_product(holders).find(|(named, (it, _))| may_be_the_same(named, it));
-    found.map(|(named, (holder, verb))| (named.as_str(), holder.as_str(), verb))
+/// One of those whom a REVOKE names, with another spelling of them whose grant it would leave.
+fn misspelt<'a>(
+    relations: &[String],
+    grantees: &'a [String],
+    access: &'a Access,
+) -> Option<(&'a str, &'a str)> {
+    let of_all = access.readers.values().chain([&access.default_readers]).filter(|_| relations.is_empty());
+    relations.iter().map(|name| access.readers_of(name)).chain(of_all).find_map(|readers| {
+        let pairs = grantees.iter().cartesian_product(readers);
+        let mut left = pairs.filter(|(_, granted)| !grantees.contains(granted));
+        left.find(|(named, granted)| may_be_the_same(named, granted)).map(|(a, b)| (a.as_str(), b.as_str()))
+    })
 }
 
 pub fn lists_projections(sql: &str) -> bool {
@@ -140,85 +112,25 @@ fn words(sql: &str) -> Vec<String> {
     tokens(sql).into_iter().filter_map(word).collect()
 }
 
-fn grant(gives: bool, words: &[&str], sql: &str, snapshot: &Snapshot) -> Option<Result<AccessChange>> {
-    let (named, rest) = words.split_at(words.iter().position(|word| *word == "on")?);
-    let (rest, preposition) = (&rest[1..], if gives { "to" } else { "from" });
-    let tables = |names| Some(list(names)?.iter().map(|parts| table_to_grant(parts, snapshot)).collect());
-    let schemas = |names| {
-        let schema = |name: &String| snapshot.schema_named(name).map(all_tables_in).and_then(grantable);
-        Some(single_names(names)?.iter().map(schema).collect())
+fn grant(may_read: bool, words: &[&str], sql: &str) -> Option<AccessChange> {
+    let ["select" | "all", "on", rest @ ..] = words else { return None };
+    let preposition = if may_read { "to" } else { "from" };
+    let name = |words: &[&str]| match words {
+        [name] | ["public", ".", name] => Some(name.to_string()),
+        _ => None,
     };
+    let list = |words: &[&str]| words.split(|word| *word == ",").map(name).collect::<Option<Vec<_>>>();
     // A name in quotes may be any of these words.
     rest.iter().positions(|word| *word == preposition).find_map(|at| {
-        let (relations, is_on_schemas): (Result<Vec<_>>, _) = match &rest[..at] {
-            ["all", "tables"] => (Ok(Vec::new()), false),
-            ["all", "tables", "in", "schema", names @ ..] => (schemas(names)?, false),
-            ["schema", names @ ..] if let Some(schemas) = schemas(names) => (schemas, true),
+        let relations = match &rest[..at] {
+            ["all", "tables"] | ["all", "tables", "in", "schema", "public"] => Vec::new(),
             all @ [first @ ("table" | "view"), names @ ..] => {
-                (tables(names).or_else(|| tables(all).filter(|_| quotes(sql, first)))?, false)
+                list(names).or_else(|| list(all).filter(|_| quotes(sql, first)))?
             }
-            names => (tables(names)?, false),
+            names => list(names)?,
         };
-        let (with_create, (with_select, privileges)) = match is_on_schemas {
-            true => (has_create(named)?, Default::default()),
-            false => (false, privileges(named)?),
-        };
-        let grantees = single_names(&rest[at + 1..])?;
-        Some(relations.map(|relations| match (with_create, with_select && privileges.is_empty()) {
-            (true, _) => AccessChange::GrantCreate { relations, grantees, gives },
-            (_, true) => AccessChange::Grant { relations, grantees, may_read: gives },
-            _ => {
-                AccessChange::GrantWrites(WriteGrant { relations, grantees, privileges, with_select, gives })
-            }
-        }))
+        Some(AccessChange::Grant { relations, grantees: list(&rest[at + 1..])?, may_read })
     })
-}
-
-/// The parts of each name in a list.
-fn list<'a>(words: &[&'a str]) -> Option<Vec<Vec<&'a str>>> {
-    let parts = |name: &[&'a str]| {
-        matches!(name, [_] | [_, ".", _] | [_, ".", _, ".", _])
-            .then(|| name.iter().step_by(2).copied().collect())
-    };
-    words.split(|word| *word == ",").map(parts).collect()
-}
-
-fn single_names(words: &[&str]) -> Option<Vec<String>> {
-    list(words)?.iter().map(|parts| Some(parts.iter().exactly_one().ok()?.to_string())).collect()
-}
-
-fn table_to_grant(parts: &[&str], snapshot: &Snapshot) -> Result<String> {
-    let name = parts.iter().map(|part| Ident::with_quote('"', *part)).collect_vec();
-    resolve(&name.into(), snapshot).and_then(grantable)
-}
-
-fn grantable(name: String) -> Result<String> {
-    if personal_schema_of(&name).is_some() {
-        let message =
-            "a private or temporary table has no grants; to share one, copy it with CREATE TABLE AS";
-        return Err(Error::user(Code::Unsupported, message));
-    }
-    Ok(name)
-}
-
-/// Whether a list of privileges on a schema has CREATE. Everybody has the other one, USAGE.
-fn has_create(words: &[&str]) -> Option<bool> {
-    if let ["all"] | ["all", "privileges"] = words {
-        return Some(true);
-    }
-    let named = single_names(words).filter(|all| all.iter().all(|it| it == "create" || it == "usage"))?;
-    Some(named.iter().any(|it| it == "create"))
-}
-
-/// Whether a list of privileges has SELECT, and its others.
-fn privileges(words: &[&str]) -> Option<(bool, Vec<Privilege>)> {
-    if let ["all"] | ["all", "privileges"] = words {
-        return Some((true, Privilege::ALL.into()));
-    }
-    let items = words.split(|word| *word == ",").map(|item| item.iter().exactly_one().ok().copied());
-    let items: Vec<_> = items.collect::<Option<_>>()?;
-    let others = items.iter().filter(|item| **item != "select").map(|item| Privilege::named(item));
-    Some((items.contains(&"select"), others.collect::<Option<_>>()?))
 }
 
 fn set(words: &[&str]) -> Result<Option<AccessChange>> {
@@ -230,10 +142,7 @@ fn set(words: &[&str]) -> Result<Option<AccessChange>> {
     };
     let Some(&(_, setting)) = SETTINGS.iter().find(|(known, _)| known == name) else {
         let known = SETTINGS.map(|(known, _)| known).join(", ");
-        return Err(Error::user(
-            Code::BadRequest,
-            format!("a user has no setting {name}; there are {known}"),
-        ));
+        return Err(Error::user("bad_request", format!("a user has no setting {name}; there are {known}")));
     };
     let value = value.map(|text| read(setting, &text.replace(' ', "").to_lowercase())).transpose()?;
     Ok(Some(AccessChange::Set {
@@ -252,10 +161,6 @@ pub fn read(setting: Setting, text: &str) -> Result<f64> {
     let share = || scaled(&[("", 1.0), ("%", 0.01)]).filter(|share| *share > 0.0 && *share < 1.0);
     let (value, forms) = match setting {
         Setting::Confidence => (share(), "a share like '95%'"),
-        Setting::PrivateQuota => {
-            let units = [("", 0), ("kb", 1), ("mb", 2), ("gb", 3), ("tb", 4)];
-            (scaled(&units.map(|(unit, power)| (unit, 1024_f64.powi(power)))), "a size like '500MB' or '2GB'")
-        }
         _ if ["off", "exact"].contains(&text) => return Ok(f64::INFINITY),
         Setting::Until => (share(), "a share like '1%', or exact"),
         Setting::MaxQueries => {
@@ -269,7 +174,7 @@ pub fn read(setting: Setting, text: &str) -> Result<f64> {
             )
         }
     };
-    value.ok_or_else(|| Error::user(Code::BadRequest, format!("'{text}' is not {forms}")))
+    value.ok_or_else(|| Error::user("bad_request", format!("'{text}' is not {forms}")))
 }
 
 fn grants(caller: &Caller, access: &Access) -> Result<Statement> {
@@ -280,21 +185,6 @@ fn grants(caller: &Caller, access: &Access) -> Result<Statement> {
         [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]
     });
     listing(["relation", "readers"], shown.collect())
-}
-
-fn write_grants(caller: &Caller, access: &Access) -> Result<Statement> {
-    let named = access.writers.named.iter().filter(|(name, _)| caller.may_read(access, name));
-    let all =
-        named.map(|(name, grants)| (name.as_str(), grants)).chain([("(any other)", &access.writers.default)]);
-    let shown = all.flat_map(|(table, grants)| {
-        let seen = grants.iter().filter(|(_, to)| caller.role == Role::Admin || caller.is(to));
-        seen.map(move |(privilege, to)| [table.into(), privilege.name().into(), to.clone()])
-    });
-    let creators = access.schemas.creators.iter().flat_map(|(schema, creators)| {
-        let seen = creators.iter().filter(|to| caller.role == Role::Admin || caller.is(to));
-        seen.map(|to| [all_tables_in(schema), "CREATE".into(), to.clone()])
-    });
-    listing(["relation", "privilege", "grantee"], shown.chain(creators).collect())
 }
 
 fn settings(caller: &Caller, access: &Access) -> Result<Statement> {

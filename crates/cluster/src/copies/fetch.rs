@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::{Peers, Request, Router};
 use bytes::{Bytes, BytesMut};
@@ -68,7 +68,7 @@ async fn read_piece(
         node.distrust(&[id]).await;
     }
     node.on_disk(move |node| {
-        let segment = node.open_copy(id)?.ok_or_else(|| Error::transient(Code::Missing, "it has no copy"))?;
+        let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
         let bytes = segment.bytes_at(offset..offset.saturating_add(PIECE_BYTES))?;
         Ok(Piece { bytes, of: segment.info().bytes as usize })
     })
@@ -103,7 +103,7 @@ pub(super) async fn download_from(
 ) -> Result<Bytes> {
     // Nothing says which holder sent the bad piece, so the second attempt has each one check its own copy.
     match attempt(peers, id, &mut holders, false, patience, spill).await {
-        Err(error) if error.code == Code::Corrupt => {
+        Err(error) if error.code == "corrupt" => {
             attempt(peers, id, &mut holders, true, patience, spill).await
         }
         outcome => outcome,
@@ -145,7 +145,7 @@ async fn attempt(
 
 /// Asks one more holder whenever the last one asked fails, falls silent or takes too long. The winner moves
 /// to the front.
-pub(crate) async fn first_reply<R: Request>(
+pub(super) async fn first_reply<R: Request>(
     peers: &Peers,
     holders: &mut [&str],
     request: &R,
@@ -174,5 +174,5 @@ pub(crate) async fn first_reply<R: Request>(
             }
         }
     }
-    Err(Error::transient(Code::NoCopy, format!("no holder could send it: {}", troubles.join("; "))))
+    Err(Error::transient("no_copy", format!("no holder could send it: {}", troubles.join("; "))))
 }

@@ -3,19 +3,15 @@
 //! A coordinator is the real thing. The only other implementation is the simulation, which runs the very
 //! same protocol code through delays, crashes and lost replies that a seed decides.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Catalog, Change, Snapshot, Worker};
-use ballpark_error::{Code, Result};
+use ballpark_error::Result;
 use ballpark_storage::PartitionId;
 use ballpark_transport::Request;
 
 use crate::Coordinator;
-
-/// A node that leaves a ping unanswered for so long has been found silent.
-const SILENT_WITHIN: Duration = Duration::from_secs(1);
 
 pub(crate) trait Fleet: Sync {
     fn call<R: Request + Sync>(
@@ -25,11 +21,6 @@ pub(crate) trait Fleet: Sync {
     ) -> impl Future<Output = Result<R::Reply>> + Send;
 
     fn is_silent(&self, worker: &Worker) -> bool;
-
-    /// Finds out which of these workers are silent.
-    fn probe(&self, _workers: Vec<&Worker>) -> impl Future<Output = ()> + Send {
-        async {}
-    }
 
     /// For what it already knows. Reading and writing the log go through `latest` and `commit`.
     fn catalog(&self) -> &Catalog;
@@ -58,11 +49,6 @@ impl Fleet for Coordinator {
         self.peers.is_silent(&worker.address)
     }
 
-    async fn probe(&self, workers: Vec<&Worker>) {
-        let pings: Vec<_> = workers.iter().map(|worker| self.peers.ping(&worker.address)).collect();
-        _ = tokio::time::timeout(SILENT_WITHIN, futures::future::join_all(pings)).await;
-    }
-
     fn catalog(&self) -> &Catalog {
         &self.catalog
     }
@@ -72,14 +58,13 @@ impl Fleet for Coordinator {
     }
 
     async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
-        self.turns.put_off(&change, &self.catalog.known()).await;
         self.catalog.commit(change).await
     }
 
     async fn make_final(&self, version: u64) -> Result<()> {
         match self.witness(version).await {
             // Only removing files will make room.
-            Err(error) if error.code == Code::DiskFull => Ok(()),
+            Err(error) if error.code == "disk_full" => Ok(()),
             outcome => outcome,
         }
     }
@@ -98,18 +83,4 @@ impl Fleet for Coordinator {
 pub(crate) fn home_partition(table: &str, partition: Option<PartitionId>, partitions: u32) -> u32 {
     partition
         .map_or_else(|| crc32fast::hash(table.as_bytes()) % partitions, |own| own.among(partitions).start)
-}
-
-/// A worker that cannot be reached is replaced from its own zone. If all of that is gone, to try its workers one after
-/// another would take seconds for each.
-pub(crate) async fn probe_zones_of(fleet: &impl Fleet, failed: Vec<&Worker>, snapshot: &Snapshot) {
-    let zones: HashSet<_> =
-        failed.into_iter().filter(|it| fleet.is_silent(it)).filter_map(|it| it.zone.as_ref()).collect();
-    if !zones.is_empty() {
-        let is_suspect = |worker: &&Worker| {
-            worker.zone.as_ref().is_some_and(|zone| zones.contains(zone)) && !fleet.is_silent(worker)
-        };
-        let suspects = snapshot.workers.values().filter(is_suspect).collect();
-        fleet.probe(suspects).await;
-    }
 }

@@ -8,7 +8,6 @@
 //! fetches it. Loading, repair and rebalancing all say just that.
 //!
 //! - `read`: opening segments, wherever they are.
-//! - `masks`: the deleted rows that they are opened without.
 //! - `fetch`: getting a segment's bytes from whichever holder answers.
 //! - `crowd`: sparing the holders when hundreds of workers want one segment at once.
 //! - `custody`: when a file may be removed.
@@ -21,7 +20,6 @@ mod crowd;
 mod custody;
 mod fetch;
 mod fleet;
-mod masks;
 mod read;
 mod scrub;
 mod stuck;
@@ -30,9 +28,8 @@ mod whereabouts;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use ballpark_catalog::Holder;
-pub use ballpark_catalog::Located;
-use ballpark_error::{Code, Result};
+use ballpark_catalog::{Holder, Snapshot, Stored};
+use ballpark_error::{Error, Result};
 use ballpark_storage::{Kept, SegmentId};
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
@@ -43,20 +40,39 @@ use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
 use tokio::task::JoinSet;
 
 pub(crate) use self::custody::{Custody, Stamp};
-pub(crate) use self::fetch::first_reply;
 use self::fetch::{download, download_through};
-pub(crate) use self::fleet::{Fleet, home_partition, probe_zones_of};
-pub(crate) use self::read::Wanted;
+pub(crate) use self::fleet::{Fleet, home_partition};
 pub use self::whereabouts::PinnedSnapshot;
 pub(crate) use self::whereabouts::{Find, Whereabouts};
 use crate::WorkerNode;
-pub(crate) use ballpark_scheduler::pool::blocking;
 
 /// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so
 /// that a query never waits behind a repair.
 const FETCHES_AT_ONCE: usize = 8;
 /// A small worker has fewer keepers, since a segment of long texts may take a quarter of this.
 const MEMORY_FOR_A_KEEPER: usize = 512 << 20;
+
+/// A segment, and the addresses of the workers that should have it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub id: SegmentId,
+    pub holders: Vec<String>,
+}
+
+impl Located {
+    pub fn of(stored: &Stored, snapshot: &Snapshot) -> Self {
+        Self::on(stored.info.id, &stored.holders, snapshot)
+    }
+
+    pub(crate) fn on<'a>(
+        id: SegmentId,
+        names: impl IntoIterator<Item = &'a String>,
+        snapshot: &Snapshot,
+    ) -> Self {
+        let workers = names.into_iter().filter_map(|name| snapshot.workers.get(name));
+        Self { id, holders: workers.map(|worker| worker.address.clone()).collect() }
+    }
+}
 
 /// Have these segments synced on your disk.
 #[derive(Clone, Serialize, Deserialize)]
@@ -135,7 +151,6 @@ pub(crate) struct Copies {
     keepers: Semaphore,
     fetches: Mutex<JoinSet<()>>,
     crowds: crowd::Crowds,
-    masks: masks::Masks,
     rot_found: Notify,
     deadlines: stuck::Deadlines,
 }
@@ -151,7 +166,6 @@ impl Default for Copies {
             ),
             fetches: Mutex::default(),
             crowds: crowd::Crowds::default(),
-            masks: masks::Masks::default(),
             rot_found: Notify::new(),
             deadlines: stuck::Deadlines::default(),
         }
@@ -189,7 +203,7 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
             |node, request: Remove| async move { node.unless_stuck(node.remove(request)).await },
         ))
         .call(with(node, |node, Prefetch(segments)| async move {
-            node.files(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await.map(drop)
+            node.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await.map(drop)
         }))
         .call(with(
             node,
@@ -206,12 +220,20 @@ pub(crate) fn with<N, R, F>(node: &Arc<N>, handler: fn(Arc<N>, R) -> F) -> impl 
     move |request| handler(node.clone(), request)
 }
 
+/// Runs work that computes, or waits for a disk, away from the network's threads.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (work, _waiting) = ballpark_scheduler::pool::while_awaited(work);
+    tokio::task::spawn_blocking(work).await.map_err(Error::bug)?
+}
+
 impl WorkerNode {
     pub(crate) fn holder(&self) -> Holder {
         Holder { worker: self.name.clone(), disk: self.store.disk().into() }
     }
 
-    /// Writes a segment that was built here. It counts as a copy only after a [`Keep`], which syncs its name.
+    /// Keeps a segment that was built here.
     pub(crate) async fn keep_new(
         self: &Arc<Self>,
         id: SegmentId,
@@ -256,12 +278,12 @@ impl WorkerNode {
     /// What was only fetched makes way for what must be kept.
     fn put(&self, id: SegmentId, bytes: &Bytes, is_optional: bool) -> Result<()> {
         if is_optional {
-            return self.store.write_if_room(id, bytes);
+            return self.store.put_if_room(id, bytes);
         }
-        match self.store.write(id, bytes) {
-            Err(error) if error.code == Code::DiskFull => {
+        match self.store.put(id, bytes) {
+            Err(error) if error.code == "disk_full" => {
                 self.cache.clear();
-                self.store.write(id, bytes)
+                self.store.put(id, bytes)
             }
             outcome => outcome,
         }
@@ -273,8 +295,6 @@ impl WorkerNode {
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
             let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
-            // Repair takes whatever is listed for a copy.
-            node.store.sync()?;
             let (cached, room) = (node.cache.list(), node.store.room()?);
             let looked_up = node.tasks.looked_up();
             Ok(Inventory { holder: node.holder(), taken, segments, quarantined, cached, looked_up, room })

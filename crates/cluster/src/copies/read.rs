@@ -5,17 +5,16 @@
 //! round trips and the connections. Each worker then fetches in an order of its own, so that all holders send
 //! at once, and workers that share a cache find most files there before they come to them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use ballpark_catalog::{LocatedSegment, SegmentSpec};
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{Mask, Segment, SegmentId};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Segment, SegmentId};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
-use super::{FETCHES_AT_ONCE, Located, blocking, download};
+use super::{FETCHES_AT_ONCE, Located, download};
 use crate::WorkerNode;
 
 const MANY_HOLDERS: usize = 32;
@@ -26,93 +25,13 @@ enum Way {
     Alone,
 }
 
-/// One version of a segment, and where its files are. Many of these can borrow the same lists.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted<'a> {
-    pub spec: &'a SegmentSpec,
-    pub holders: &'a [String],
-    /// It may have other segments' too.
-    pub mask_files: &'a [Located],
-}
-
-impl<'a> From<&'a LocatedSegment> for Wanted<'a> {
-    fn from(LocatedSegment { spec, holders, mask_files }: &'a LocatedSegment) -> Self {
-        Self { spec, holders, mask_files }
-    }
-}
-
 impl WorkerNode {
-    pub(crate) async fn segment(self: &Arc<Self>, located: &LocatedSegment) -> Result<Arc<Segment>> {
-        Ok(self.segments(vec![located.into()]).await?.remove(0))
-    }
-
-    /// Opens segments as their tables have them, in the order in which they are named.
-    pub(crate) async fn segments(self: &Arc<Self>, wanted: Vec<Wanted<'_>>) -> Result<Vec<Arc<Segment>>> {
-        let mut segments = self.files(wanted.iter().map(|it| (it.spec.id(), it.holders)).collect()).await?;
-        let mut unknown = Vec::new();
-        for (at, it) in wanted.iter().enumerate().filter(|(_, it)| !it.spec.version.deleted.is_empty()) {
-            match self.copies.masks.get(it.spec.version) {
-                Some(mask) => segments[at] = segments[at].masked(mask).into(),
-                None => unknown.push(at),
-            }
-        }
-        if !unknown.is_empty() {
-            let masks =
-                self.masks(unknown.iter().map(|&at| (segments[at].clone(), wanted[at])).collect()).await?;
-            unknown
-                .into_iter()
-                .zip(masks)
-                .for_each(|(at, mask)| segments[at] = segments[at].masked(mask).into());
-        }
-        segments
-            .into_iter()
-            .zip(wanted)
-            .map(|(segment, it)| segment.mapped(it.spec.columns.as_ref()))
-            .collect()
-    }
-
-    async fn masks(self: &Arc<Self>, wanted: Vec<(Arc<Segment>, Wanted<'_>)>) -> Result<Vec<Arc<Mask>>> {
-        let mut holders = HashMap::new();
-        for (_, Wanted { spec, mask_files, .. }) in &wanted {
-            for &id in &spec.mask_files {
-                let listed =
-                    || mask_files.iter().find(|file| file.id == id).map_or(&[][..], |file| &file.holders);
-                holders.entry(id).or_insert_with(listed);
-            }
-        }
-        let files = self.files(holders.into_iter().collect()).await?;
-        let specs: Vec<_> = wanted.into_iter().map(|(segment, it)| (segment, it.spec.clone())).collect();
-        self.read_checked(files, move |node, files| {
-            let assemble = |(segment, spec): &(Arc<Segment>, _)| {
-                node.copies.masks.assemble(segment, spec, |id| &files[&id])
-            };
-            specs.iter().map(assemble).collect()
-        })
-        .await
-    }
-
-    /// Reads some files away from the network's threads, and has the copies checked if one turns out to be bad.
-    pub(crate) async fn read_checked<T: Send + 'static>(
-        self: &Arc<Self>,
-        files: Vec<Arc<Segment>>,
-        read: impl FnOnce(&Self, &HashMap<SegmentId, Arc<Segment>>) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let files: HashMap<_, _> = files.into_iter().map(|file| (file.info().id, file)).collect();
-        let (node, ids) = (self.clone(), Vec::from_iter(files.keys().copied()));
-        let outcome = blocking(move || read(&node, &files)).await;
-        if outcome.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
-            self.distrust(&ids).await;
-        }
-        outcome
-    }
-
-    /// A file with all its rows, deleted or not.
-    pub(crate) async fn file(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
+    pub(crate) async fn segment(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
         self.open_or_fetch(located, Way::WithCrowd).await
     }
 
-    /// The same for many files, in the order in which they are named, each with its holders.
-    pub(crate) async fn files(
+    /// In the order in which they are named, each with its holders.
+    pub(crate) async fn segments(
         self: &Arc<Self>,
         wanted: Vec<(SegmentId, &[String])>,
     ) -> Result<Vec<Arc<Segment>>> {

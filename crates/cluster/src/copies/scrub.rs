@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_error::{Code, Result};
+use ballpark_error::Result;
 use ballpark_storage::{Segment, SegmentId};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -57,7 +57,6 @@ impl WorkerNode {
             sleep(BETWEEN_PASSES).await;
             let trim = |node: &Self| {
                 node.cache.trim();
-                node.copies.masks.tidy();
                 Ok(())
             };
             _ = self.on_disk(trim).await;
@@ -105,7 +104,7 @@ impl WorkerNode {
 
     fn quarantine_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
         match read {
-            Err(error) if error.code == Code::Corrupt => {
+            Err(error) if error.code == "corrupt" => {
                 tracing::error!(segment = %id, %error, "quarantining a corrupt copy");
                 self.copies.rot_found.notify_one();
                 self.store.quarantine(id).map(|()| None)

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -67,6 +67,6 @@ impl WorkerNode {
     }
 
     fn stuck(&self) -> Error {
-        Error::transient(Code::DiskStuck, format!("the disk of {} does not answer", self.name))
+        Error::transient("disk_stuck", format!("the disk of {} does not answer", self.name))
     }
 }

@@ -9,14 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{MaskFiles, Snapshot, Stored};
-use ballpark_error::{Error, Result};
-use ballpark_storage::{Mask, Segment, SegmentId, read_mask_file};
+use ballpark_catalog::{Snapshot, Stored};
+use ballpark_error::Result;
+use ballpark_storage::SegmentId;
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,7 +30,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const REMEMBER_FOR: Duration = Duration::from_secs(3600);
 /// A silent worker that was never known to have a segment may have it all the same, and is given so long to return.
 const WAIT_FOR_OTHERS: Duration = Duration::from_secs(60);
-const MASK_FILE_BYTES: u64 = 64 << 20;
 
 /// Say which of these segments you keep.
 #[derive(Serialize, Deserialize)]
@@ -47,8 +45,6 @@ pub(crate) struct Whereabouts {
     sightings: Cache<SegmentId, Sighting>,
     sought: Cache<SegmentId, ()>,
     searches: Arc<AtomicU64>,
-    /// Those that this coordinator has lately read. A writer asks one file about many segments.
-    mask_files: Cache<SegmentId, Arc<Segment>>,
     /// For each snapshot, how many readers other than queries it has.
     pins: Arc<Mutex<BTreeMap<u64, usize>>>,
 }
@@ -74,31 +70,19 @@ impl Default for Whereabouts {
             sightings: Cache::builder().time_to_idle(REMEMBER_FOR).build(),
             sought: Cache::builder().time_to_live(ASK_EVERY).build(),
             searches: Arc::default(),
-            mask_files: Cache::builder()
-                .eviction_policy(EvictionPolicy::lru())
-                .max_capacity(MASK_FILE_BYTES)
-                .weigher(|_, file: &Arc<Segment>| file.info().bytes as u32)
-                .build(),
             pins: Arc::default(),
         }
     }
 }
 
 impl Whereabouts {
-    /// A segment of any snapshot, with the holders that it and its mask files were last known to have. Its version stays.
+    /// A segment of any snapshot, with the holders that it was last known to have.
     pub fn of(&self, stored: &Arc<Stored>, latest: &Snapshot) -> Arc<Stored> {
-        let listed = latest.segment(stored.info.id).map(|listed| listed.holders.clone());
-        let holders = listed.or_else(|| Some(self.sightings.get(&stored.info.id)?.holders));
-        let holders = holders.filter(|holders| *holders != stored.holders);
-        let has_moved = |file: &Arc<Stored>| !Arc::ptr_eq(file, &self.of(file, latest));
-        if holders.is_none() && !stored.mask.files().iter().any(|(file, _)| has_moved(file)) {
-            return stored.clone();
+        if let Some(listed) = latest.segment(stored.info.id) {
+            return listed.clone();
         }
-        let (holders, mask) = (
-            holders.unwrap_or_else(|| stored.holders.clone()),
-            stored.mask.relisted(|file| self.of(file, latest)),
-        );
-        Arc::new(Stored { holders, mask, ..Stored::clone(stored) })
+        let seen = |Sighting { holders, .. }| Arc::new(Stored { info: stored.info.clone(), holders });
+        self.sightings.get(&stored.info.id).map_or_else(|| stored.clone(), seen)
     }
 
     /// It rises whenever there may be news.
@@ -126,7 +110,7 @@ impl Whereabouts {
             ids.iter().for_each(|id| keepers.entry(*id).or_default().push(name.clone()));
         }
 
-        for Stored { info, holders, .. } in segments.iter().map(Arc::as_ref) {
+        for Stored { info, holders } in segments.iter().map(Arc::as_ref) {
             let is_silent =
                 |name: &&String| latest.workers.contains_key(*name) && !answers.contains_key(*name);
             let keepers = keepers.remove(&info.id).unwrap_or_default().into_iter();
@@ -167,7 +151,7 @@ impl Coordinator {
         segments: &[impl AsRef<[Arc<Stored>]>],
     ) -> Result<()> {
         let (whereabouts, latest) = (&self.whereabouts, self.catalog.known());
-        let all = segments.iter().flat_map(AsRef::as_ref).flat_map(Stored::files);
+        let all = segments.iter().flat_map(AsRef::as_ref);
         let departed = all.filter(|stored| latest.segment(stored.info.id).is_none()).collect_vec();
         let is_due = |stored: &&Arc<Stored>| whereabouts.sought.entry(stored.info.id).or_default().is_fresh();
         let due = departed.iter().copied().filter(is_due).cloned().collect_vec();
@@ -189,50 +173,12 @@ impl Coordinator {
         segments: Vec<Arc<Stored>>,
         latest: &Arc<Snapshot>,
     ) -> Vec<Arc<Stored>> {
-        let departed =
-            segments.iter().flat_map(Stored::files).filter(|stored| latest.segment(stored.info.id).is_none());
+        let departed = segments.iter().filter(|stored| latest.segment(stored.info.id).is_none());
         self.whereabouts
             .clone()
             .search(self.peers.clone(), latest.clone(), departed.cloned().collect())
             .await;
         segments.iter().map(|stored| self.whereabouts.of(stored, latest)).collect()
-    }
-
-    /// The rows that one version of a segment has in mask files which another does not list. That is all the rows which only
-    /// the `later` one lacks, and perhaps some that both do.
-    pub async fn deleted_since(&self, earlier: &Stored, later: &Stored) -> Result<Vec<u32>> {
-        let is_new = |id| earlier.mask.files().iter().all(|(file, _)| file.info.id != id);
-        self.rows_in_masks(&later.mask.filtered(is_new), later.info.id).await
-    }
-
-    /// A segment of any snapshot, without the rows that were deleted by then.
-    pub async fn segment_of(&self, stored: &Arc<Stored>) -> Result<Arc<Segment>> {
-        let (segment, mut mask) = (Segment::from_bytes(self.file_of(stored).await?)?, Mask::default());
-        mask.add(segment.info(), &self.rows_in_masks(&stored.mask, stored.info.id).await?)?;
-        let segment = segment.masked(mask.into());
-        if segment.version() != stored.version() {
-            return Err(Error::bug(format!(
-                "the masks of segment {} are not as the catalog says",
-                stored.info.id
-            )));
-        }
-        Arc::new(segment).mapped(stored.info.columns.map().as_ref())
-    }
-
-    async fn rows_in_masks(&self, masks: &MaskFiles, segment: SegmentId) -> Result<Vec<u32>> {
-        let (known, mut rows) = (&self.whereabouts.mask_files, Vec::new());
-        for (file, _) in masks.files() {
-            let file = match known.get(&file.info.id) {
-                Some(file) => file,
-                None => {
-                    let fetched = Arc::new(Segment::from_bytes(self.file_of(file).await?)?);
-                    known.insert(file.info.id, fetched.clone());
-                    fetched
-                }
-            };
-            rows.extend(read_mask_file(&file, segment)?);
-        }
-        Ok(rows)
     }
 
     /// The file of a segment of any snapshot.
@@ -241,7 +187,7 @@ impl Coordinator {
             download_through(
                 &self.loads.spooler.dir,
                 &self.peers,
-                &Located::file_of(&self.whereabouts.of(stored, latest), latest),
+                &Located::of(&self.whereabouts.of(stored, latest), latest),
             )
             .await
         };

@@ -1,210 +1,334 @@
-//! Corrections: DELETE, UPDATE, replacing rows with a load, undoing a load, and retention.
+//! Corrections: DELETE, UPDATE, ALTER TABLE, replacing rows with a load, undoing a load, and retention.
 //!
-//! A correction is an [`Amendment`] whose rows are found by a condition. What it does to a segment depends on how much of it changes:
+//! 1. **Examine.** A holder of each segment counts the rows that match, unless the statistics tell already.
+//! 2. **Rewrite.** Segments with some are built again, and delivered like a load. One that loses every row is just dropped.
+//! 3. **Commit** the swap, as one change. The catalog refuses it if the table has had a load or a correction since step 1,
+//!    or if a compaction has taken one of the segments. Then all three steps are repeated, for the new segments only.
 //!
-//! | The rows that match | They are | Their new values are |
-//! |---|---|---|
-//! | few | masked | sent to the coordinator, and become one small load |
-//! | more than a coordinator should hold | masked | built by the segment's holders |
-//! | most of the segment | left out of a new segment | in that segment |
-//! | all, of a DELETE | dropped with their segment | |
-//!
-//! A DELETE is made of the table's projections too, in the same entry, if they can tell which rows it is of.
+//! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
+//! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
 mod replay;
 mod retention;
-mod rewriting;
 mod take_back;
 mod undo;
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::compute::concat_batches;
-use ballpark_catalog::{Deletion, Snapshot, Table};
-use ballpark_error::Result;
+use arrow::array::AsArray;
+use ballpark_catalog::{Change, Correction, Deletion, Publication, Snapshot, Stored, Table};
+use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Rewrite};
-use futures::{StreamExt, stream};
+use ballpark_storage::{Rows, SegmentId};
+use ballpark_transport::{Request, Router};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::retention::NewestDays;
-use self::rewriting::rewrite_segments;
-use crate::Coordinator;
-use crate::amend::{Amendment, Basis, Detail, Host, Search, Terms, may_get_rows_back, same_table};
-use crate::load::Delivery;
+use crate::copies::{Fleet, blocking, with};
+use crate::load::{Build, Delivery, Source, stretches};
 use crate::query::until;
+use crate::{Cancellation, Coordinator, Located, WorkerNode};
+
+const EXAMINED_AT_ONCE: usize = 64;
+/// Segments of one partition are rewritten together, up to so many rows.
+const REWRITTEN_ROWS: u64 = 4 << 20;
+/// A later attempt has only what came during the one before, so it takes a flood of loads to use these up.
+const ATTEMPTS: usize = 100;
 
 /// What else the same change does.
 #[derive(Default)]
 pub(crate) struct Besides {
-    pub terms: Terms,
+    pub publication: Option<Publication>,
+    pub forgets_files: bool,
     /// What a retention went by. The rows are deleted only if that still holds.
-    pub expired: Option<retention::Grounds>,
-    /// Whether the client that asked is in reach. Nothing is examined or built while it is not.
+    pub expired: Option<retention::Expiry>,
+    /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
+    pub cancellation: Cancellation,
 }
 
 pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
 
-/// Returns how many rows matched, once the change is as safe as an acknowledged load.
-pub(crate) async fn correct(host: &Coordinator, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
-    let Besides { mut terms, expired, has_client } = besides;
-    terms.drops_tombstones = plan.rewrite.deletes() && plan.rewrite.condition.is_none();
-    terms.forgets_files |= plan.forgets_files;
-    let has_client = || has_client.as_ref().is_none_or(|has_client| has_client());
-    let known = host.catalog.known();
-    let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows());
-    let projections = projections.filter_map(|(name, it)| Some((name, plan.for_projection(it)?)));
-    let mut correcting = Correcting {
-        rewrite: &plan.rewrite,
-        amendment: Amendment::new(host, &plan.table, terms),
-        search: Search::by_condition(plan)?,
-        is_built: false,
-        projections: projections
-            .map(|(name, plan)| FromProjection::new(host, name, plan))
-            .collect::<Result<_>>()?,
-        expired,
-    };
-    let outcome = correcting.run(has_client).await;
-    correcting.amendment.clear_away().await;
-    outcome
-}
-
-/// How many rows of its table a correction would leave as they are. Nothing is changed.
-pub(crate) async fn count_unmatched(host: &impl Host, plan: &CorrectionPlan) -> Result<u64> {
-    let mut search = Search::by_condition(plan)?.only_counting();
-    search.look(&plan.table, &host.catalog().known(), &host.delivery(plan.table.definition())).await?;
-    Ok(plan.table.rows() - search.count())
-}
-
-/// Drops the work whenever the client is out of reach, and begins it again once the client is back.
-macro_rules! while_in_reach {
-    ($has_client:expr, $work:expr) => {
-        loop {
-            tokio::select! {
-                outcome = $work => break outcome,
-                () = until(|| !$has_client()) => tracing::info!("its client is out of reach"),
-            }
-            until(&$has_client).await;
-        }
-    };
-}
-
-/// A DELETE or an UPDATE, and what its attempts so far have done.
+/// What the attempts so far have done to one table.
 struct Correcting<'a> {
-    rewrite: &'a Rewrite,
-    amendment: Amendment<'a>,
-    search: Search,
-    /// Whether the amendment has all the files for what the search has found.
-    is_built: bool,
-    projections: Vec<FromProjection<'a>>,
-    expired: Option<retention::Grounds>,
+    plan: CorrectionPlan,
+    delivery: Delivery<'a, Coordinator>,
+    matches: HashMap<SegmentId, u64>,
 }
 
 impl Correcting<'_> {
-    async fn run(&mut self, has_client: impl Fn() -> bool) -> Result<u64> {
-        loop {
-            let basis = self.amendment.basis().await?;
-            if self.expired.as_ref().is_some_and(|grounds| !grounds.is_retention_of(&basis.table)) {
-                return Ok(0);
+    /// The table as it now is.
+    fn table_in<'s>(&self, snapshot: &'s Snapshot) -> Result<&'s Arc<Table>> {
+        let planned = &self.plan.table;
+        let table = snapshot.stored_table(&planned.name);
+        let table = table.filter(|now| now.id == planned.id && now.definition() == planned.definition());
+        table.ok_or_else(|| Error::user("table_changed", "the table was dropped or altered meanwhile"))
+    }
+}
+
+impl Coordinator {
+    /// Returns how many rows matched, once the change is as safe as an acknowledged load.
+    pub(crate) async fn correct(&self, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
+        let correcting = |plan: CorrectionPlan| Correcting {
+            delivery: Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone()),
+            matches: plan.known_matches.clone(),
+            plan,
+        };
+        let known = self.catalog.known();
+        let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows());
+        let projections =
+            projections.filter_map(|(name, it)| Some((name, correcting(plan.for_projection(it)?))));
+        let (mut own, mut projections) = (correcting(plan.clone()), projections.collect_vec());
+        let mut attempts = 1..ATTEMPTS;
+        let outcome = loop {
+            match self.attempt_correction(&mut own, &mut projections, &besides).await {
+                Err(error)
+                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() =>
+                {
+                    besides.cancellation.abort_commit()
+                }
+                outcome => break outcome,
             }
-            if !while_in_reach!(has_client, self.prepare(&basis))? {
-                continue;
-            }
-            let rows = self.search.count();
-            if let Some(grounds) = &mut self.expired
-                && (rows == 0 || !grounds.catch_up(&basis, &self.amendment).await?)
-            {
-                return Ok(0);
-            }
-            // It is recorded though it matches nothing, if it may be of rows that an undo brings back.
-            let is_recorded =
-                rows > 0 || self.amendment.publishes() || may_get_rows_back(&basis.history, &basis.table);
-            let record = || replay::record(self.rewrite, self.amendment.delivery().with_only_changed_rows());
-            (self.amendment.rows, self.amendment.record) = (rows, is_recorded.then(record));
-            self.amendment.deletions =
-                if is_recorded { self.delete_from_projections(&basis).await } else { Vec::new() };
-            let Self { search, projections, expired, .. } = self;
-            let is_current = |now: &Snapshot, table: &Table| {
-                search.is_current(table)
-                    && projections.iter().all(|projection| projection.is_current(now))
-                    && expired.as_ref().is_none_or(|grounds| grounds.hold_for(table))
-            };
-            if let Some(done) = self.amendment.try_commit(&basis, is_current).await? {
-                return Ok(done.rows);
-            }
-        }
+        };
+        own.delivery.clear_away().await;
+        outcome
     }
 
-    /// Brings the search up to the basis, and the amendment up to the search. It may be dropped and called again.
-    /// Returns false if it has had to wait for another writer, and so needs a newer basis.
-    async fn prepare(&mut self, basis: &Basis) -> Result<bool> {
-        let Self { rewrite, amendment, search, is_built, .. } = self;
-        if search.catch_up(basis, amendment).await? {
-            amendment.delivery().forget_built_from(|segment| search.has_changed(segment));
-            *is_built = false;
+    async fn attempt_correction(
+        &self,
+        own: &mut Correcting<'_>,
+        projections: &mut Vec<(&String, Correcting<'_>)>,
+        besides: &Besides,
+    ) -> Result<u64> {
+        self.catalog.latest().await?;
+        let history = self.catalog.referenced();
+        let snapshot = history.latest().clone();
+        let table = own.table_in(&snapshot)?;
+        // Of the very version that is examined. An undo may land meanwhile, and only a commit finds that out.
+        let may_get_rows_back = undo::may_get_rows_back(&history, table);
+        drop(history);
+        if besides.expired.as_ref().is_some_and(|expiry| !expiry.holds_for(table)) {
+            return Ok(0);
         }
-        if *is_built || basis.is_repeat {
-            return Ok(true);
+        self.require_hosts(&snapshot)?;
+        let has_client = || besides.has_client.as_ref().is_none_or(|has_client| has_client());
+        let removed = loop {
+            tokio::select! {
+                removed = self.rewrite(own, table, &snapshot) => break removed?,
+                () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
+            }
+            until(has_client).await;
+        };
+        let rows = removed.iter().map(|id| own.matches[id]).sum();
+        let changes_nothing =
+            rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none();
+        // It is recorded all the same if it may be of rows that an undo brings back. A retention would find those later.
+        let is_for_later = own.plan.rewrite.is_some() && besides.expired.is_none() && may_get_rows_back;
+        if changes_nothing && !is_for_later {
+            // It may have found nothing only because of an earlier attempt, which is not safe yet.
+            if besides.expired.is_none() {
+                self.witness_load(snapshot.version).await?;
+            }
+            return Ok(0);
         }
-        let found = || search.found().iter();
-        amendment.dropped = found().filter(|(_, it)| it.detail == Detail::Count).map(|(id, _)| *id).collect();
-        amendment.delete(search.rows());
-        if amendment.give_way().await {
-            return Ok(false);
-        }
-        let values: Vec<_> =
-            found().map(|(_, it)| it.values.clone()).filter(|it| it.num_rows() > 0).collect();
-        // Scattered rows come a few from each segment, and a batch costs a load far more than a row does.
-        let values = values.first().map(|first| concat_batches(first.schema_ref(), &values)).transpose()?;
-        amendment.insert(stream::iter(values).map(Ok).boxed(), basis).await?;
-        rewrite_segments(search, rewrite, &basis.table, &basis.snapshot, amendment.delivery()).await?;
-        *is_built = true;
-        Ok(true)
-    }
-
-    /// A projection that fails is left out, and built again afterwards.
-    async fn delete_from_projections(&mut self, basis: &Basis) -> Vec<Deletion> {
         let mut deletions = Vec::new();
-        for mut projection in std::mem::take(&mut self.projections) {
-            match projection.delete(&basis.snapshot).await {
+        for (name, mut projection) in std::mem::take(projections) {
+            match self.delete_from(name, &mut projection).await {
                 Ok(deletion) => {
                     deletions.push(deletion);
-                    self.projections.push(projection);
+                    projections.push((name, projection));
                 }
-                Err(error) => tracing::warn!(projection.name, %error, "a projection will be built again"),
+                Err(error) => tracing::warn!(name, %error, "a projection will be built again"),
             }
         }
-        deletions
+        let files = table.provenance.files.keys().filter(|_| besides.forgets_files);
+        let publication = match &besides.publication {
+            Some(publication) => {
+                let confirm =
+                    || async { self.confirm_staged(publication, &*self.catalog.latest().await?).await };
+                Some(own.delivery.patiently(confirm).await?)
+            }
+            None => None,
+        };
+        let correction = Correction {
+            table: own.plan.becomes.clone(),
+            removed,
+            forgotten_files: files.cloned().collect(),
+            publication,
+            deletions,
+            retention: besides.expired.as_ref().and(table.retention.clone()),
+            ..Correction::of(table)
+        };
+        let (begun, added) = own.delivery.confirm_patiently().await?;
+        let record = |rewrite| replay::record(rewrite, own.delivery.apart_among(&added));
+        let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
+        let change =
+            Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
+        besides.cancellation.begin_commit()?;
+        self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
+    }
+
+    /// How many rows of its table a correction would leave as they are. Nothing is changed.
+    pub(crate) async fn count_unmatched(&self, plan: &CorrectionPlan) -> Result<u64> {
+        let rewrite = plan.rewrite.as_ref().ok_or_else(|| Error::bug("a correction has no rows to match"))?;
+        let delivery = Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone());
+        let mut matches = plan.known_matches.clone();
+        self.examine(&plan.table, rewrite, &mut matches, &self.catalog.known(), &delivery).await?;
+        Ok(plan.table.segments.iter().map(|stored| stored.info.rows - matches[&stored.info.id]).sum())
+    }
+
+    async fn delete_from(&self, name: &str, projection: &mut Correcting<'_>) -> Result<Deletion> {
+        let snapshot = self.catalog.latest().await?;
+        let stored = projection.table_in(&snapshot)?;
+        let removed = self.rewrite(projection, stored, &snapshot).await?;
+        let added = projection.delivery.confirm(&snapshot).await?;
+        Ok(Deletion { name: name.into(), id: stored.id, begun: snapshot.version, removed, added })
+    }
+
+    /// Steps 1 and 2. Returns the segments that have a matching row.
+    async fn rewrite(
+        &self,
+        Correcting { plan, delivery, matches }: &mut Correcting<'_>,
+        table: &Table,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<SegmentId>> {
+        let Some(rewrite) = &plan.rewrite else { return Ok(Vec::new()) };
+        let hit = self.examine(table, rewrite, matches, snapshot, delivery).await?;
+        delivery.build_all(builds(&hit, matches, table, rewrite, snapshot, delivery)).await?;
+        Ok(hit.iter().map(|stored| stored.info.id).collect())
+    }
+
+    /// Step 1. Adds to `matches`, and returns the segments that have some.
+    async fn examine<'t>(
+        &self,
+        table: &'t Table,
+        rewrite: &Rewrite,
+        matches: &mut HashMap<SegmentId, u64>,
+        snapshot: &Snapshot,
+        delivery: &Delivery<'_, Self>,
+    ) -> Result<Vec<&'t Arc<Stored>>> {
+        let unknown = table.segments.iter().filter(|stored| !matches.contains_key(&stored.info.id));
+        let counts =
+            unknown.map(|stored| self.count_matches(stored, rewrite, snapshot, delivery)).collect_vec();
+        matches
+            .extend(stream::iter(counts).buffer_unordered(EXAMINED_AT_ONCE).try_collect::<Vec<_>>().await?);
+        Ok(table.segments.iter().filter(|stored| matches[&stored.info.id] > 0).collect())
+    }
+
+    async fn count_matches(
+        &self,
+        stored: &Stored,
+        rewrite: &Rewrite,
+        snapshot: &Snapshot,
+        delivery: &Delivery<'_, Self>,
+    ) -> Result<(SegmentId, u64)> {
+        if rewrite.condition.is_none() {
+            return Ok((stored.info.id, stored.info.rows));
+        }
+        let request = CountMatches { segment: Located::of(stored, snapshot), rewrite: rewrite.clone() };
+        let ask_holders = || async {
+            let mut outcome =
+                Err(Error::transient("unreachable", "no copy of some of the rows can be reached"));
+            let holders = stored.holders.iter().filter_map(|name| snapshot.workers.get(name));
+            for holder in holders.filter(|holder| !self.is_silent(holder)).collect_vec() {
+                outcome = self.call(holder, &request).await;
+                if !outcome.as_ref().is_err_and(Error::is_transient) {
+                    break;
+                }
+            }
+            outcome
+        };
+        Ok((stored.info.id, delivery.patiently(ask_holders).await?))
     }
 }
 
-/// A DELETE of the same rows from a projection. Its segments have no masks, so they are built again.
-struct FromProjection<'a> {
-    name: String,
-    plan: CorrectionPlan,
-    search: Search,
-    delivery: Delivery<'a, Coordinator>,
+/// The builds that are still to be made, so that of these segments just those that keep some rows have been rewritten.
+fn builds(
+    hit: &[&Arc<Stored>],
+    matches: &HashMap<SegmentId, u64>,
+    table: &Table,
+    rewrite: &Rewrite,
+    snapshot: &Snapshot,
+    delivery: &Delivery<'_, Coordinator>,
+) -> Vec<Build> {
+    let has_survivors =
+        |stored: &&Arc<Stored>| !rewrite.deletes() || matches[&stored.info.id] < stored.info.rows;
+    let segments = hit.iter().copied().filter(has_survivors).collect_vec();
+    let done =
+        delivery.keep_only_those_from(&segments.iter().map(|stored| stored.info.id).collect::<HashSet<_>>());
+    let waiting = segments.iter().filter(|stored| !done.contains(&stored.info.id));
+    let mut builds = Vec::new();
+    for (partition, segments) in waiting.into_group_map_by(|stored| stored.info.partition) {
+        // A build looks at the segments that stay, to see which keys are hot. Those must have the same columns.
+        let same_keys =
+            table.segments.iter().filter(|it| it.info.partition.is_none_or(|it| Some(it) == partition));
+        let replaced = match rewrite.condition {
+            Some(_) => segments.iter().map(|stored| stored.info.id).collect_vec(),
+            None => same_keys.map(|stored| stored.info.id).collect(),
+        };
+        let mut rows = 0;
+        let fills_build = |stored: &&&Arc<Stored>| {
+            rows = Some(rows + stored.info.rows).filter(|&rows| rows < REWRITTEN_ROWS).unwrap_or(0);
+            rows == 0
+        };
+        builds.extend(segments.split_inclusive(fills_build).map(|together| {
+            let segments = together.iter().map(|stored| Located::of(stored, snapshot)).collect();
+            let source = Source::Segments(segments);
+            Build {
+                rewrite: Some(rewrite.clone()),
+                keeps_apart: !rewrite.is_repeatable() && rewrite.condition.is_some(),
+                ..delivery.order(partition, source, &replaced)
+            }
+        }));
+    }
+    builds
 }
 
-impl<'a> FromProjection<'a> {
-    fn new(host: &'a Coordinator, name: &str, plan: CorrectionPlan) -> Result<Self> {
-        let (search, delivery) =
-            (Search::by_condition(&plan)?.only_counting(), host.delivery(plan.table.definition()));
-        Ok(Self { name: name.into(), plan, search, delivery })
-    }
+#[derive(Serialize, Deserialize)]
+struct CountMatches {
+    segment: Located,
+    rewrite: Rewrite,
+}
 
-    async fn delete(&mut self, snapshot: &Snapshot) -> Result<Deletion> {
-        let Self { name, plan, search, delivery } = self;
-        let rewrite = &plan.rewrite;
-        let stored = same_table(&plan.table, snapshot)?;
-        search.look(stored, snapshot, delivery).await?;
-        delivery.forget_built_from(|segment| search.has_changed(segment));
-        rewrite_segments(search, rewrite, stored, snapshot, delivery).await?;
-        let (removed, added) = (search.found().keys().copied().collect(), delivery.confirm(snapshot).await?);
-        Ok(Deletion { name: name.clone(), id: stored.id, begun: snapshot.version, removed, added })
-    }
+impl Request for CountMatches {
+    const METHOD: &'static str = "count_matches";
+    type Reply = u64;
 
-    /// One that has been emptied since is in nobody's way.
-    fn is_current(&self, now: &Snapshot) -> bool {
-        same_table(&self.plan.table, now).ok().is_none_or(|stored| self.search.is_current(stored))
+    fn wants_a_lease(&self) -> bool {
+        true
+    }
+}
+
+pub(crate) fn worker_routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    let count = with(node, |node, request: CountMatches| async move {
+        node.unless_stuck(node.count_matches(request)).await
+    });
+    router.task(move |request, _| count(request))
+}
+
+impl WorkerNode {
+    async fn count_matches(self: &Arc<Self>, CountMatches { segment, rewrite }: CountMatches) -> Result<u64> {
+        let (id, segment) = (segment.id, self.segment(&segment).await?);
+        let condition = rewrite.condition.ok_or_else(|| Error::bug("there is no condition to count by"))?;
+        let place = self.builds.place(segment.info()).await;
+        let counting = blocking(move || {
+            let _place = place;
+            ballpark_memory::begin_work();
+            let count = |stretch| {
+                let mut rows = Rows::new();
+                rows.push(&segment, stretch);
+                let columns = rows.batch(&rewrite.schema, condition.columns())?.columns().to_vec();
+                Ok(condition.evaluate(columns, rows.len())?.as_boolean().true_count() as u64)
+            };
+            stretches(segment.info(), condition.columns(), 0..segment.info().rows as u32).map(count).sum()
+        });
+        let matches: Result<u64> = counting.await;
+        if matches.as_ref().is_err_and(|error| error.code == "corrupt") {
+            self.distrust(&[id]).await;
+        }
+        matches
     }
 }

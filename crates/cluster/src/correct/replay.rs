@@ -7,17 +7,17 @@
 //! An UPDATE to `random()` cannot be made again. So it puts the rows that it changes in segments of their own, and counts as
 //! a deletion of those rows and a load of these segments.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ballpark_catalog::{History, Placed, Revision, Snapshot, Stored, Table};
 use ballpark_error::Result;
 use ballpark_plan::Rewrite;
-use ballpark_storage::{SegmentId, SegmentVersion};
+use ballpark_storage::SegmentId;
 
-use super::rewriting::builds;
+use super::builds;
 use super::undo::{Segments, last_seen, too_late};
 use crate::Coordinator;
-use crate::amend::Search;
 use crate::load::{Build, Delivery};
 
 /// Each coordinator has it in memory for as long as history is kept.
@@ -91,63 +91,52 @@ impl Coordinator {
     ) -> Result<Segments> {
         let versions: Vec<_> = [start].into_iter().chain(others.iter().map(|it| it.version)).collect();
         if replay.done.is_empty() || !versions.starts_with(&replay.done) {
-            (replay.done, replay.segments) = (vec![start], before.clone());
+            (replay.done, replay.segments) = (vec![start], last_seen(before.keys(), history)?);
         }
-        let own = self.some_segments_at(table, load.version, &load.loaded).await?;
-        let own = self.with_segments(table, &own, history, now).await;
+        let own = self.with_segments(table, &last_seen(&load.loaded, history)?, now).await;
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
             if let Some(Recorded { rewrite, apart }) = rewrite {
                 // Columns may have been renamed since.
                 let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
-                let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
-                let examine = async |rows: &Arc<Table>| {
-                    let mut search = Search::by_rewrite(table, &rewrite)?;
-                    search.look(rows, now, &delivery).await.map(|_| search)
-                };
-                if revision.version > load.version && examine(&own).await?.count() > 0 {
+                let (mut matches, delivery) =
+                    (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
+                if revision.version > load.version
+                    && !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty()
+                {
                     return Err(too_late("its rows have been corrected since"));
                 }
-                let rest = self.with_segments(table, &replay.segments, history, now).await;
-                let hit = examine(&rest).await?;
-                let changed = self
-                    .some_segments_at(table, revision.version, apart.as_deref().unwrap_or_default())
-                    .await?;
-                if apart.is_some()
-                    && hit.count() != changed.values().map(|stored| stored.live_rows()).sum::<u64>()
+                let rest = self.with_segments(table, &replay.segments, now).await;
+                let hit = self.examine(&rest, &rewrite, &mut matches, now, &delivery).await?;
+                let changed = last_seen(apart.iter().flatten(), history)?;
+                let matched: u64 = hit.iter().map(|stored| matches[&stored.info.id]).sum();
+                if apart.is_some() && matched != changed.values().map(|stored| stored.info.rows).sum::<u64>()
                 {
                     return Err(too_late("rows that it would bring back have missed an UPDATE to random()"));
                 }
                 // The table's own segments have these very rows, and would make every key look twice as hot.
                 let alone = |build| Build { earlier: Vec::new(), ..build };
-                let builds = builds(&hit, &rewrite, &rest, now, &delivery);
+                let builds = builds(&hit, &matches, &rest, &rewrite, now, &delivery);
                 delivery.build_all(builds.into_iter().map(alone).collect()).await?;
-                hit.found().values().for_each(|found| _ = replay.segments.remove(&found.stored.version()));
+                hit.iter().for_each(|stored| _ = replay.segments.remove(&stored.info.id));
                 replay.segments.extend(delivery.placed().into_iter().map(stored));
                 replay.segments.extend(changed);
                 replay.deliveries.push(delivery);
             }
-            replay.segments.extend(self.some_segments_at(table, revision.version, &revision.loaded).await?);
+            replay.segments.extend(last_seen(&revision.loaded, history)?);
             replay.done.push(revision.version);
         }
         Ok(replay.segments.clone())
     }
 
     /// Repair goes on copying segments that have left the table, and the catalog does not say where to.
-    async fn with_segments(
-        &self,
-        table: &Table,
-        segments: &Segments,
-        history: &History,
-        now: &Arc<Snapshot>,
-    ) -> Arc<Table> {
-        let located = self.locate(segments.values().map(|it| last_seen(it, history)).collect(), now).await;
-        Arc::new(Table { segments: located.into_iter().collect(), ..table.clone() })
+    async fn with_segments(&self, table: &Table, segments: &Segments, now: &Arc<Snapshot>) -> Table {
+        let located = self.locate(segments.values().cloned().collect(), now).await;
+        Table { segments: located.into_iter().collect(), ..table.clone() }
     }
 }
 
-fn stored(Placed { info, copies }: Placed) -> (SegmentVersion, Arc<Stored>) {
-    let stored = Stored::new(info, copies.into_iter().map(|copy| copy.worker).collect());
-    (stored.version(), Arc::new(stored))
+fn stored(Placed { info, copies }: Placed) -> (SegmentId, Arc<Stored>) {
+    (info.id, Arc::new(Stored { info, holders: copies.into_iter().map(|copy| copy.worker).collect() }))
 }

@@ -1,7 +1,7 @@
 //! Taking back what a PostgreSQL client's transaction has added. Others could see it meanwhile, and nothing of theirs may go with it.
 
 use ballpark_catalog::{Change, History, OwnTable, Snapshot};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
 use crate::Coordinator;
 
@@ -23,7 +23,7 @@ impl Coordinator {
             None if history.knows_makers_after(since) || !history.latest().tables.contains_key(name) => {
                 Ok(())
             }
-            None => Err(Error::user(Code::TableChanged, "it cannot be told who made it")),
+            None => Err(Error::user("table_changed", "it cannot be told who made it")),
         }
     }
 
@@ -67,7 +67,7 @@ impl Coordinator {
     }
 
     async fn drop_if(&self, change: Change, is_untouched: impl Fn(&History) -> bool) -> Result<()> {
-        let touched = || Error::user(Code::TableChanged, "somebody else has changed it since");
+        let touched = || Error::user("table_changed", "somebody else has changed it since");
         let condition = |history: &History| is_untouched(history).then_some(()).ok_or_else(touched);
         self.witness_load(self.catalog.commit_if(change, condition).await?.version).await
     }

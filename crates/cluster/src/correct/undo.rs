@@ -9,54 +9,29 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use ballpark_catalog::{
-    Change, Correction, Definition, History, LocatedSegment, Receipt, RestoredTombstones, Revision, Snapshot,
-    Stored, Table, tombstones_name,
-};
-use ballpark_error::{Code, Error, Result};
-use ballpark_sql::quoted;
-use ballpark_storage::{ColumnMap, SegmentId, SegmentVersion};
+use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, Table};
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
 
 use super::replay::{Replay, Without};
-use crate::amend::{Host, standing};
-use crate::keys::{has_deleted_row, require_unique, tombstones_load_id};
-use crate::load::{Delivery, Source};
+use crate::load::Delivery;
 use crate::{Backup, Coordinator};
 
-/// To an undo, a mask takes one segment out of its table and puts another in.
-pub(super) type Segments = HashMap<SegmentVersion, Arc<Stored>>;
+pub(super) type Segments = HashMap<SegmentId, Arc<Stored>>;
 
 impl Coordinator {
     /// Returns how many rows the load had. If it replaced rows, those come back. Its id can then be used again.
     pub async fn undo_load(&self, table: &str, load_id: &str) -> Result<u64> {
         // The ids of the loads that it brought would stay, and each would be acknowledged again with no rows.
         if load_id.starts_with(Backup::LOAD_ID) {
-            return Err(Error::user(Code::Unsupported, "a restore cannot be undone; drop the table"));
+            return Err(Error::user("unsupported", "a restore cannot be undone; drop the table"));
         }
-        self.catalog.latest().await?;
-        let deletions = self.catalog.receipt(table, load_id).map(|it| tombstones_load_id(load_id, it.digest));
-        let rows = self.undo_in(table, load_id).await?;
-        // If the load's tombstones stayed, later changes to those keys would be taken for late ones.
-        let tombstones = tombstones_name(table);
-        if let Some(id) =
-            deletions.filter(|id| receipt(&self.catalog.referenced(), &tombstones, id).is_some())
-        {
-            let advice =
-                format!("the load is undone, but its deletions are still in {}", quoted(&tombstones));
-            self.undo_in(&tombstones, &id).await.map_err(|error| error.during(advice))?;
-        }
-        Ok(rows)
-    }
-
-    async fn undo_in(&self, table: &str, load_id: &str) -> Result<u64> {
+        let (mut attempts, mut replay) = (1..super::ATTEMPTS, Replay::default());
         let table_id = self.catalog.latest().await?.table(table)?.id;
-        let (mut claimant, mut replay) = (self.claimant(table_id), Replay::default());
         loop {
-            claimant.begin_attempt().await;
             match self.attempt_undo(table, table_id, load_id, &mut replay).await {
-                Err(error) if [Code::Conflict, Code::Swept].contains(&error.code) => {
-                    claimant.has_lost(error)?
-                }
+                Err(error)
+                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() => {}
                 outcome => return outcome,
             }
         }
@@ -71,11 +46,11 @@ impl Coordinator {
     ) -> Result<u64> {
         let now = self.catalog.latest().await?;
         let history = self.catalog.referenced();
-        let changed = || Error::user(Code::TableChanged, "the table was dropped or renamed meanwhile");
+        let changed = || Error::user("table_changed", "the table was dropped or renamed meanwhile");
         let table = now.tables.get(name).filter(|table| table.id == table_id).ok_or_else(changed)?;
-        let unknown = || Error::user(Code::NotFound, format!("{name} has no load with the id {load_id:?}"));
+        let unknown = || Error::user("not_found", format!("{name} has no load with the id {load_id:?}"));
         let receipt =
-            receipt(&history, name, load_id).filter(|it| it.version <= now.version).ok_or_else(unknown)?;
+            self.catalog.receipt(name, load_id).filter(|it| it.version <= now.version).ok_or_else(unknown)?;
         self.require_hosts(&now)?;
         let (oldest, mut revisions) = history.revisions(table_id);
         revisions.retain(|revision| revision.version <= now.version);
@@ -122,67 +97,23 @@ impl Coordinator {
             removed: table
                 .segments
                 .iter()
-                .filter(|it| !wanted.contains_key(&it.version()))
                 .map(|it| it.info.id)
+                .filter(|id| !wanted.contains_key(id))
                 .collect(),
             forgotten_files: load.files.keys().cloned().collect(),
             undone_load: Some(load_id.into()),
             ..Correction::of(table)
         };
-        let is_missing =
-            |it: &Arc<Stored>| table.segments.get(it.info.id).is_none_or(|own| own.version() != it.version());
-        let returning = wanted.into_values().filter(is_missing).collect();
-        let delivery = bring_back(self, table.definition(), returning, &correction.removed, &history).await?;
-        let later = standing(&revisions[at..]);
-        let dropped = self.tombstones_dropped_by(&load, &later, table, &history).await?;
+        // Nothing is cleared away after a failure, since earlier snapshots need these files. Nobody has looked after them
+        // since they left the table, and they may take the place of the only sound copies of other loads' rows.
+        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition()).distrusting();
+        for (id, stored) in wanted.into_iter().filter(|(id, _)| table.segments.get(*id).is_none()) {
+            delivery.adopt(&[history.last_seen(id).unwrap_or(stored)], &now);
+        }
         let (begun, added) = delivery.confirm_patiently().await?;
-        let mut tombstones = None;
-        if let Some((table_id, delivery)) = &dropped {
-            let (table, (_, segments)) = (delivery.table().clone(), delivery.confirm_patiently().await?);
-            tombstones = Some(RestoredTombstones { table_id: *table_id, table, segments }.into());
-        }
-        let correction = correction.into();
         let change =
-            Change::Correct { correction, begun, added, remembered_files, rewrite: None, tombstones };
-        let after = now.after(&change);
-        require_unique(self, after.table(name)?).await?;
-        if dropped.is_some()
-            && later.iter().any(|it| !it.loaded.is_empty())
-            && has_deleted_row(self, after.table(name)?, after.table(&tombstones_name(name))?).await?
-        {
-            return Err(in_the_way("a later load has brought back a row that had been deleted"));
-        }
+            Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
         self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
-    }
-
-    /// The id of their table, and their segments. `None` if no tombstones are to come back.
-    async fn tombstones_dropped_by(
-        &self,
-        load: &Revision,
-        later: &[Arc<Revision>],
-        table: &Table,
-        history: &History,
-    ) -> Result<Option<(u64, Delivery<'_, Self>)>> {
-        let mut later_drops = later.iter().filter(|it| it.drops_tombstones);
-        if !load.drops_tombstones || later_drops.clone().any(|it| it.load_id.is_none()) {
-            return Ok(None);
-        }
-        let is_dropped_again = later_drops.next().is_some();
-        let Some(earlier) = self.table_at(table, load.version - 1).await? else { return Ok(None) };
-        let then = self.catalog.at(load.version - 1).await?;
-        let dropped = then.tables.get(&tombstones_name(&earlier.name)).filter(|it| it.rows() > 0);
-        let definition = dropped.and_then(|it| RestoredTombstones::definition(it, &earlier, table));
-        let Some((dropped, definition)) = dropped.zip(definition) else { return Ok(None) };
-        if is_dropped_again {
-            return Err(in_the_way(
-                "it made the table forget its deleted keys, and a later load has replaced its rows",
-            ));
-        }
-        if history.latest().tables.get(&definition.name).is_some_and(|it| it.rows() > 0) {
-            return Err(in_the_way(&format!("a later load has put keys in {}", quoted(&definition.name))));
-        }
-        let segments = dropped.segments.iter().cloned().collect();
-        Ok(Some((dropped.id, bring_back(self, definition, segments, &[], history).await?)))
     }
 
     /// The table's segments, with the merges that took these ones in unwound, as far as they can be.
@@ -193,20 +124,24 @@ impl Coordinator {
         since: RangeInclusive<u64>,
     ) -> Result<Segments> {
         let mut merges = Vec::new();
-        let mut has_its_rows: HashSet<_> = loaded.keys().map(|version| version.id).collect();
+        let mut has_its_rows: HashSet<_> = loaded.keys().copied().collect();
         for (version, swap) in
             self.catalog.swaps(since).into_iter().filter(|(_, swap)| swap.table_id == table.id)
         {
             if swap.has_same_rows && swap.removed.iter().any(|id| has_its_rows.contains(id)) {
                 has_its_rows.extend(&swap.added);
-                let inputs = self.some_segments_at(table, version - 1, &swap.removed).await?;
-                merges.push((inputs, self.some_segments_at(table, version, &swap.added).await?));
+                let earlier = self.table_at(table, version - 1).await?;
+                let inputs = swap
+                    .removed
+                    .iter()
+                    .filter_map(|&id| Some((id, earlier.as_ref()?.segments.get(id)?.clone())));
+                merges.push((inputs.collect::<Segments>(), swap.added.clone()));
             }
         }
         let mut wanted = segments(Some(table));
         for (inputs, outputs) in merges.into_iter().rev() {
-            if outputs.keys().all(|id| wanted.contains_key(id)) {
-                outputs.keys().for_each(|id| _ = wanted.remove(id));
+            if outputs.iter().all(|id| wanted.contains_key(id)) {
+                outputs.iter().for_each(|id| _ = wanted.remove(id));
                 wanted.extend(inputs);
             }
         }
@@ -214,76 +149,21 @@ impl Coordinator {
     }
 
     async fn table_at(&self, table: &Table, version: u64) -> Result<Option<Arc<Table>>> {
-        let earlier = match self.catalog.at(version).await {
-            Err(error) if error.code == Code::SnapshotGone => return Err(too_old()),
-            snapshot => same_table(&*snapshot?, table),
-        };
-        let has_same_columns = |earlier: &Arc<Table>| {
-            let map = ColumnMap::between(&earlier.schema, &table.schema);
-            map.is_some_and(|map| map.is_identity(earlier.schema.fields().len()))
-        };
-        match earlier.iter().all(has_same_columns) {
-            true => Ok(earlier),
-            false => Err(too_late("its table has gained or lost columns since")),
+        match self.catalog.at(version).await {
+            Err(error) if error.code == "snapshot_gone" => Err(too_old()),
+            snapshot => snapshot.map(|snapshot| same_table(&snapshot, table)),
         }
     }
 
     async fn segments_at(&self, table: &Table, version: u64) -> Result<Segments> {
         Ok(segments(self.table_at(table, version).await?.as_deref()))
     }
-
-    /// Those of these segments that the table had at a version, with the masks that they had then.
-    pub(super) async fn some_segments_at(
-        &self,
-        table: &Table,
-        version: u64,
-        ids: &[SegmentId],
-    ) -> Result<Segments> {
-        let then = self.table_at(table, version).await?;
-        let found = ids.iter().filter_map(|&id| then.as_ref()?.segments.get(id));
-        Ok(found.map(|stored| (stored.version(), stored.clone())).collect())
-    }
 }
 
-/// Delivers segments that have left their table. `replacing` are those that they take the place of.
-///
-/// Nothing is cleared away after a failure, since earlier snapshots need these files. Nobody has looked after them
-/// since they left the table, and they may take the place of the only sound copies of other loads' rows.
-async fn bring_back<'a>(
-    coordinator: &'a Coordinator,
-    table: Definition,
-    segments: Vec<Arc<Stored>>,
-    replacing: &[SegmentId],
-    history: &History,
-) -> Result<Delivery<'a, Coordinator>> {
-    let (delivery, now) = (coordinator.delivery(table).distrusting(), history.latest());
-    // Writers count on a segment's mask only ever growing. So one that has had a mask comes back as a new segment.
-    let was_masked =
-        |it: &Arc<Stored>| history.last_seen(it.info.id).is_some_and(|last| !last.mask.is_empty());
-    let (masked, whole): (Vec<_>, Vec<_>) = segments
-        .iter()
-        .map(|it| last_seen(it, history))
-        .partition(|it| was_masked(it) || !it.mask.is_empty());
-    whole.into_iter().for_each(|stored| delivery.adopt(&[stored], now));
-    let rebuild = |stored: Arc<Stored>| {
-        let source = Source::Segments(vec![LocatedSegment::of(&stored, now)]);
-        delivery.order(stored.info.partition, source, replacing)
-    };
-    delivery.build_all(coordinator.locate(masked, now).await.into_iter().map(rebuild).collect()).await?;
-    Ok(delivery)
-}
-
-/// Tombstones that were dropped and restored have lost their receipts, but the history still has their loads.
-fn receipt(history: &History, table: &str, load_id: &str) -> Option<Receipt> {
-    history.receipt(table, load_id).or_else(|| {
-        let (_, revisions) = history.revisions(history.latest().tables.get(table)?.id);
-        let load = standing(&revisions).into_iter().rfind(|it| it.load_id.as_deref() == Some(load_id))?;
-        Some(Receipt { rows: 0, version: load.version, digest: 0 })
-    })
-}
-
-fn in_the_way(why: &str) -> Error {
-    Error::user(Code::CannotUndo, format!("the load cannot be undone, since {why}; undo that one first"))
+/// Whether the table has had a load that replaces rows, and that may yet be undone.
+pub(super) fn may_get_rows_back(history: &History, table: &Table) -> bool {
+    let (_, revisions) = history.revisions(table.id);
+    standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
 }
 
 /// A file that a replacement has forgotten is new to the next `sync`. Its old rows must then not come back beside the new ones,
@@ -297,7 +177,21 @@ fn require_not_loaded_again(load: &Revision, later: &[Arc<Revision>]) -> Result<
         later.iter().find_map(|it| Some((file, it.load_id.as_ref().filter(|_| it.files.contains_key(file))?)))
     };
     let Some((file, id)) = forgotten.find_map(loaded_again) else { return Ok(()) };
-    Err(in_the_way(&format!("the rows of {file} would come back, and load {id} has brought that file again")))
+    let why = format!("the rows of {file} would come back, and load {id} has brought that file again");
+    Err(Error::user("cannot_undo", format!("the load cannot be undone, since {why}; undo that one first")))
+}
+
+/// Leaves out each load that one of these has undone, and that undo too.
+fn standing(revisions: &[Arc<Revision>]) -> Vec<Arc<Revision>> {
+    let mut standing: Vec<Arc<Revision>> = Vec::new();
+    for revision in revisions {
+        let undone = revision.undone_load.as_ref();
+        match undone.and_then(|id| standing.iter().rposition(|load| load.load_id.as_ref() == Some(id))) {
+            Some(at) => drop(standing.remove(at)),
+            None => standing.push(revision.clone()),
+        }
+    }
+    standing
 }
 
 /// An earlier load that has been undone since must be left out too, so a replay may have to begin before the one `at`.
@@ -308,19 +202,15 @@ fn first_to_replay(revisions: &[Arc<Revision>], mut at: usize) -> Option<usize> 
     Some(at)
 }
 
-/// The same rows, with the holders that their file last had.
-pub(super) fn last_seen(stored: &Arc<Stored>, history: &History) -> Arc<Stored> {
-    let moved = history.last_seen(stored.info.id).filter(|last| last.holders != stored.holders);
-    moved.map_or(stored.clone(), |last| {
-        Arc::new(Stored { holders: last.holders.clone(), ..Stored::clone(stored) })
-    })
+pub(super) fn last_seen<'a>(
+    ids: impl IntoIterator<Item = &'a SegmentId>,
+    history: &History,
+) -> Result<Segments> {
+    ids.into_iter().map(|&id| Ok((id, history.last_seen(id).ok_or_else(too_old)?))).collect()
 }
 
 pub(super) fn too_late(why: &str) -> Error {
-    Error::user(
-        Code::CannotUndo,
-        format!("the load cannot be undone, since {why}; remove its rows with DELETE"),
-    )
+    Error::user("cannot_undo", format!("the load cannot be undone, since {why}; remove its rows with DELETE"))
 }
 
 fn too_old() -> Error {
@@ -335,6 +225,6 @@ fn segments(table: Option<&Table>) -> Segments {
     table
         .iter()
         .flat_map(|table| table.segments.iter())
-        .map(|stored| (stored.version(), stored.clone()))
+        .map(|stored| (stored.info.id, stored.clone()))
         .collect()
 }

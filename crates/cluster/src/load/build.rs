@@ -10,23 +10,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use ballpark_catalog::{Holder, LocatedSegment};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::Holder;
+use ballpark_error::{Error, Result};
 use ballpark_memory::{PassingWork, shown_bytes};
 use ballpark_plan::Rewrite;
 use ballpark_scheduler::pool::give_way;
 use ballpark_sql::Scalar;
-use ballpark_storage::{Layout, Rows, Segment, SegmentId, SegmentInfo, build_traced};
+use ballpark_storage::{Layout, Rows, Segment, SegmentId, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::moves::{Moves, Origin};
 use super::spool::SpooledRows;
 use crate::copies::{Remove, blocking, with};
 use crate::{Located, WorkerNode};
@@ -35,8 +33,6 @@ use crate::{Located, WorkerNode};
 pub(super) const MOST_BUDGET_MIB: u32 = 2048;
 /// Each holds a copy of one band of the rows.
 const MOST_THREADS: usize = 4;
-/// Work that takes no more is not charged to the budget.
-const LIGHT_MIB: u64 = 4;
 const OPENS_AT_ONCE: usize = 4;
 const BUDGET_FOR_A_FETCH_MIB: u32 = 256;
 /// What a value takes once decoded, at most, besides its text.
@@ -46,7 +42,6 @@ const STRETCH_BYTES: u64 = 4 << 20;
 const STRETCH_ROWS: u64 = 8192;
 /// Reading any of so many texts copies them all.
 const PAGE_ROWS: u64 = 256;
-const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Build {
@@ -59,24 +54,15 @@ pub(crate) struct Build {
     pub is_optional: bool,
     /// What becomes of the source's rows, which have its columns.
     pub rewrite: Option<Rewrite>,
-    pub changed: Changed,
-}
-
-/// Where the rows go that a rewrite gives new values.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Changed {
-    AmongTheRest,
-    /// Into segments of their own.
-    Apart,
-    /// The same, and the rest are not built.
-    Alone,
+    /// The rows that the rewrite gives new values go into segments of their own.
+    pub keeps_apart: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Source {
     Spool(SpooledRows),
-    /// The live rows of these segments that lie in the partition being built.
-    Segments(Vec<LocatedSegment>),
+    /// The rows of these segments that lie in the partition being built.
+    Segments(Vec<Located>),
 }
 
 /// The rows, half as much again for the bands being encoded and the finished files, and what sorting takes.
@@ -96,23 +82,18 @@ fn widest_row(info: &SegmentInfo, columns: &[usize]) -> u64 {
 
 /// In its file.
 fn mean_row(info: &SegmentInfo) -> u64 {
-    (info.bytes / info.stored_rows.max(1)).max(1)
+    (info.bytes / info.rows.max(1)).max(1)
 }
 
-/// So many of a segment's rows that these columns of them take little memory.
-pub(crate) fn stretch_rows(info: &SegmentInfo, columns: &[usize]) -> u32 {
-    // One long text is no reason to read every page many times.
-    let least = (STRETCH_BYTES / mean_row(info)).clamp(PAGE_ROWS / 16, PAGE_ROWS);
-    (STRETCH_BYTES / widest_row(info, columns).max(1)).clamp(least, STRETCH_ROWS) as u32
-}
-
-/// Some rows of a segment, in stretches of that many.
-fn stretches(
+/// Some rows of a segment, in stretches whose columns take little memory.
+pub(crate) fn stretches(
     info: &SegmentInfo,
     columns: &[usize],
     rows: Range<u32>,
 ) -> impl Iterator<Item = Range<u32>> + use<> {
-    let each = stretch_rows(info, columns);
+    // One long text is no reason to read every page many times.
+    let least = (STRETCH_BYTES / mean_row(info)).clamp(PAGE_ROWS / 16, PAGE_ROWS);
+    let each = (STRETCH_BYTES / widest_row(info, columns).max(1)).clamp(least, STRETCH_ROWS) as u32;
     rows.clone().step_by(each as usize).map(move |start| start..rows.end.min(start + each))
 }
 
@@ -160,13 +141,7 @@ impl Build {
     }
 
     /// Takes the first stretches, until their rows, once rewritten, are all that so much memory can build.
-    /// If the rows are only copied, `origins` gets one entry for each batch.
-    fn read(
-        &self,
-        stretches: &mut Stretches,
-        most_mib: u64,
-        origins: &mut Vec<Origin>,
-    ) -> Result<Vec<RecordBatch>> {
+    fn read(&self, stretches: &mut Stretches, most_mib: u64) -> Result<Vec<RecordBatch>> {
         let size = |batch: &RecordBatch| batch.columns().iter().map(shown_bytes).sum::<usize>() as u64;
         let (columns, mut batches, mut rows, mut bytes) = (self.source_columns(), Vec::new(), 0, 0);
         while self.memory_mib(rows, bytes) <= most_mib
@@ -175,17 +150,9 @@ impl Build {
             ballpark_memory::begin_work();
             let mut stored = Rows::new();
             stored.push(&segment, stretch);
-            if self.rewrite.is_none() {
-                origins.push(Origin { segment: segment.file_id(), rows: stored.row_numbers() });
-            }
             let read = stored.batch(self.source_schema(), &columns)?;
             let made = match &self.rewrite {
-                Some(rewrite) if self.changed == Changed::AmongTheRest => {
-                    rewrite.apply(&read, &self.schema)?
-                }
-                Some(rewrite) => {
-                    rewrite.apply(&read, &self.schema)?.split_off(rewrite.condition.is_some().into())
-                }
+                Some(rewrite) => rewrite.apply(&read, &self.schema)?.split_off(self.keeps_apart.into()),
                 None => vec![read.clone()],
             };
             // The rows that are left hold on to the text of those that are not.
@@ -220,60 +187,28 @@ pub(crate) struct Builds {
     budget_mib: u32,
     /// What even the smallest build is charged, so that no more run at once than there are threads.
     least_mib: u32,
-    /// For work that takes next to no memory, so that a correction of a few rows never waits for a compaction.
-    light: Arc<Semaphore>,
-    threads: usize,
     /// Of their sources. Each is whole in memory for a moment.
     fetches: Semaphore,
-    pub(super) moves: Arc<Moves>,
 }
 
 impl Builds {
-    /// Frees what earlier builds have left in memory. Runs for as long as the worker does.
-    pub async fn tidy(&self) {
-        loop {
-            tokio::time::sleep(TIDY_EVERY).await;
-            self.moves.tidy();
-        }
-    }
-
     pub fn new(threads: usize) -> Self {
         let budget_mib = ((ballpark_memory::total() / 3) >> 20).clamp(64, MOST_BUDGET_MIB as usize) as u32;
         let least_mib = budget_mib / threads.clamp(1, 64) as u32;
         let fetches = Semaphore::new((budget_mib / BUDGET_FOR_A_FETCH_MIB).max(1) as usize);
-        let (budget, threads) = (Arc::new(Semaphore::new(budget_mib as usize)), threads.clamp(1, 64));
-        Self {
-            budget,
-            budget_mib,
-            least_mib,
-            light: Arc::new(Semaphore::new(threads)),
-            threads,
-            fetches,
-            moves: Arc::default(),
-        }
+        Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib, fetches }
     }
 
-    pub fn threads(&self) -> usize {
-        self.threads
-    }
-
-    /// A turn for work that reads one stretch at a time of these segments.
-    pub async fn place(&self, segments: &[&SegmentInfo]) -> Option<OwnedSemaphorePermit> {
-        self.turn(segments.iter().map(|info| (4 * PAGE_ROWS * mean_row(info)) >> 20).max().unwrap_or(0)).await
-    }
-
-    async fn turn(&self, mib: u64) -> Option<OwnedSemaphorePermit> {
-        if mib <= LIGHT_MIB {
-            return self.light.clone().acquire_owned().await.ok();
-        }
-        let charge = mib.clamp(self.least_mib.into(), self.budget_mib.into());
+    /// A turn for work that reads one stretch at a time of this segment.
+    pub async fn place(&self, segment: &SegmentInfo) -> Option<OwnedSemaphorePermit> {
+        let pages_mib = (4 * PAGE_ROWS * mean_row(segment)) >> 20;
+        let charge = pages_mib.clamp(self.least_mib.into(), self.budget_mib.into());
         self.budget.clone().acquire_many_owned(charge as u32).await.ok()
     }
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     let router = super::leases::routes(super::import::routes(router, node), &node.spooler);
-    let router = super::moves::routes(super::mask::routes(router, node), node);
     let build = || with(node, |node, order: Build| async move { node.unless_stuck(node.build(order)).await });
     let leased = build();
     router.call(build()).task(move |order, _| leased(order))
@@ -284,32 +219,24 @@ impl WorkerNode {
         let mut segments: Vec<SegmentInfo> = Vec::new();
         let mut others = 0;
         let building = async {
-            if order.changed == Changed::Apart {
+            if order.keeps_apart {
                 let rewrite = order.rewrite.as_ref().map(Rewrite::deletion);
-                self.build_parts(
-                    &Build { rewrite, changed: Changed::AmongTheRest, ..order.clone() },
-                    &mut segments,
-                )
-                .await?;
+                self.build_parts(&Build { rewrite, keeps_apart: false, ..order.clone() }, &mut segments)
+                    .await?;
                 others = segments.len();
             }
             self.build_parts(&order, &mut segments).await
         };
         if let Err(error) = building.await {
-            if error.code == Code::Corrupt {
+            if error.code == "corrupt" {
                 let read = if let Source::Segments(read) = &order.source { &read[..] } else { &[] };
-                let files = read.iter().map(LocatedSegment::id).chain(order.earlier.iter().map(|it| it.id));
-                self.distrust(&Vec::from_iter(files)).await;
+                self.distrust(&Vec::from_iter(read.iter().chain(&order.earlier).map(|it| it.id))).await;
             }
             let segments = segments.iter().map(|info| info.id).collect();
             self.remove(Remove { segments, unless_kept_since: None }).await?;
             return Err(error);
         }
-        let apart = segments[others..]
-            .iter()
-            .filter(|_| order.changed != Changed::AmongTheRest)
-            .map(|info| info.id)
-            .collect();
+        let apart = segments[others..].iter().filter(|_| order.keeps_apart).map(|info| info.id).collect();
         Ok(Built { segments, apart, holder: self.holder() })
     }
 
@@ -352,11 +279,11 @@ impl WorkerNode {
     }
 
     /// A fetch takes none of the builds' budget. One of a segment that is lost takes seconds, and would hold up every load.
-    async fn source(self: &Arc<Self>, located: &LocatedSegment) -> Result<Arc<Segment>> {
-        let _place = match self.opened(located.id()) {
-            Some(_) => None,
-            None => Some(self.builds.fetches.acquire().await),
-        };
+    async fn source(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.opened(located.id) {
+            return Ok(segment);
+        }
+        let _place = self.builds.fetches.acquire().await;
         self.segment(located).await
     }
 
@@ -370,7 +297,7 @@ impl WorkerNode {
         let most_mib = order.most_mib(&part).min(self.builds.budget_mib.into());
         let charge = most_mib.max(self.builds.least_mib.into()) as u32;
         let (earlier, is_optional) = (self.reachable(order.earlier.clone()).await, order.is_optional);
-        let memory = self.builds.turn(most_mib).await;
+        let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
         // An exact query that finds the node short meanwhile is not to blame, and tries again.
         let memory = (memory, PassingWork::of((most_mib as usize) << 20));
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
@@ -379,23 +306,17 @@ impl WorkerNode {
             Waiting::Spooled(rows) => (rows.read(&self.peers).await?, Stretches::new()),
             Waiting::Stored(stretches) => (Vec::new(), stretches),
         };
-        let moves = self.builds.moves.clone();
         // The thread holds the charge, since it carries on if this request is dropped.
         let building = blocking(move || {
             // Other threads would not use what the part before has freed.
             if !ballpark_memory::is_plentiful() {
                 ballpark_memory::give_back();
             }
-            let mut origins = Vec::new();
-            rows.extend(order.read(&mut rest, charge.into(), &mut origins)?);
+            rows.extend(order.read(&mut rest, charge.into())?);
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
             let pool = if is_optional { pool.start_handler(|_| give_way()) } else { pool };
             let pool = pool.build().map_err(Error::bug)?;
-            let built = pool.install(|| build_traced(&rows, order.layout, &earlier))?;
-            if !origins.is_empty() {
-                moves.remember(origins, built.iter().map(|((info, _), places)| (info.id, &places[..])));
-            }
-            Ok((Vec::from_iter(built.into_iter().map(|(file, _)| file)), rest, memory))
+            Ok((pool.install(|| build_segments(&rows, order.layout, &earlier))?, rest, memory))
         });
         let (files, rest, _memory) = building.await?;
 
@@ -407,7 +328,7 @@ impl WorkerNode {
     /// New rows are not refused for want of old ones. At worst a key's heat is noticed by a later build.
     async fn reachable(self: &Arc<Self>, segments: Vec<Located>) -> Vec<Arc<Segment>> {
         let opened = stream::iter(segments).map(|located| async move {
-            let segment = self.file(&located).await;
+            let segment = self.segment(&located).await;
             segment.inspect_err(|error| tracing::warn!(%error, "building without an earlier segment")).ok()
         });
         opened.buffer_unordered(OPENS_AT_ONCE).filter_map(std::future::ready).collect().await

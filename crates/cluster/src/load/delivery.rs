@@ -1,9 +1,9 @@
 //! The load protocol: getting new segments onto enough hosts, and then into the catalog exactly once.
 //!
-//! 1. **Build.** Each partition's rows go to the home that has the fewest of this delivery's builds to do. The segments made are an *output*.
-//! 2. **Spread.** The partition's other homes fetch the output. A home that fails is replaced by the next
-//!    host in line. If too few hosts have it, as when the builder died, the output is built again.
-//! 3. **Confirm.** Read the catalog's version, and spread every output once more. This costs a round trip
+//! 1. **Build.** Each partition's rows go to the home that has the fewest of this delivery's builds to do. The segments made are a *parcel*.
+//! 2. **Spread.** The partition's other homes fetch the parcel. A home that fails is replaced by the next
+//!    host in line. If too few hosts have it, as when the builder died, the parcel is built again.
+//! 3. **Confirm.** Read the catalog's version, and spread every parcel once more. This costs a round trip
 //!    when all is well, and otherwise mends whatever was lost in a long load.
 //! 4. **Commit**, naming that version. The catalog refuses if a sweep has passed since, if too few of the
 //!    disks still stand, or if the load's id is already in. The first two lead back to 3.
@@ -21,31 +21,26 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ballpark_catalog::{
-    Change, Definition, Holder, Placed, PlacedMask, Projection, Refresh, Snapshot, Stored, Worker,
-    count_zones,
-};
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{Deleted, DeletedRows, Layout, PartitionId, SegmentId, SegmentInfo};
-use ballpark_transport::Request;
+use ballpark_catalog::{Change, Definition, Holder, Placed, Projection, Refresh, Snapshot, Stored, Worker};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Layout, NO_ROOM, PartitionId, SegmentId, SegmentInfo};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::build::Built;
-use super::mask::{BuildMask, MaskSource};
 use super::spool::SpooledRows;
-use super::{Build, Changed, Identity, Loaded, Source};
+use super::{Build, Identity, Loaded, Source};
 use crate::Located;
-use crate::copies::{Fleet, Keep, Remove, home_partition, probe_zones_of};
+use crate::copies::{Fleet, Keep, Remove, home_partition};
 
 const PARCELS_AT_ONCE: usize = 32;
 /// Together, how long a step waits for machines to come back.
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
 /// The errors that so short a wait does not help.
-const FULL: [Code; 2] = [Code::DiskFull, Code::CatalogFull];
+const FULL: [&str; 2] = ["disk_full", "catalog_full"];
 
 /// The segments that this coordinator's deliveries have written and not yet committed. The sweep spares
 /// them, or else a load longer than its grace could never finish.
@@ -59,16 +54,12 @@ impl Uncommitted {
 }
 
 #[derive(Clone)]
-struct BuildOutput {
+struct Parcel {
     partition: Option<PartitionId>,
     segments: Vec<SegmentInfo>,
     holders: Vec<Holder>,
     /// The segments that it was built from, if any.
     inputs: Vec<SegmentId>,
-    /// The worker that built it. It is empty if the output was adopted.
-    builder: String,
-    /// If it is a mask file, the rows that it has of each segment. Otherwise it is empty.
-    masked: Vec<(SegmentId, Deleted)>,
 }
 
 pub(crate) struct Delivery<'a, F> {
@@ -82,10 +73,10 @@ pub(crate) struct Delivery<'a, F> {
     distrusts: bool,
     /// Whether a commit has had no reply.
     is_in_doubt: AtomicBool,
-    outputs: Mutex<Vec<BuildOutput>>,
+    parcels: Mutex<Vec<Parcel>>,
     /// By worker, how many builds it has been sent and has not answered.
     builds: Mutex<BTreeMap<String, usize>>,
-    /// Every segment built, those of abandoned outputs too.
+    /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
     /// Those of them that a build has kept apart.
     apart: Mutex<HashSet<SegmentId>>,
@@ -97,7 +88,7 @@ pub(crate) struct Delivery<'a, F> {
 
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
-        let (is_in_doubt, outputs, builds, built, apart, litter, offered) = Default::default();
+        let (is_in_doubt, parcels, builds, built, apart, litter, offered) = Default::default();
         let since = fleet.catalog().known().version;
         Self {
             fleet,
@@ -107,21 +98,13 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             is_optional: false,
             distrusts: false,
             is_in_doubt,
-            outputs,
+            parcels,
             builds,
             built,
             apart,
             litter,
             offered,
         }
-    }
-
-    pub fn fleet(&self) -> &'a F {
-        self.fleet
-    }
-
-    pub fn table(&self) -> &Definition {
-        &self.table
     }
 
     pub fn optional(mut self) -> Self {
@@ -145,9 +128,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         let sharing = [None, partition].into_iter().dedup();
         let stored = table.cartesian_product(sharing).flat_map(|(table, of)| table.segments.of_partition(of));
         let stored = stored.filter(|old| !replacing.contains(&old.info.id));
-        let mut earlier: Vec<_> = stored.map(|stored| Located::file_of(stored, &snapshot)).collect();
-        for output in self.outputs.lock().iter().filter(|it| !it.is_mask() && may_share_keys(it.partition)) {
-            earlier.extend(output.located(&snapshot));
+        let mut earlier: Vec<_> = stored.map(|stored| Located::of(stored, &snapshot)).collect();
+        for parcel in self.parcels.lock().iter().filter(|parcel| may_share_keys(parcel.partition)) {
+            earlier.extend(parcel.located(&snapshot));
         }
         let Definition { shard_key, time_column, .. } = self.table;
         let projection =
@@ -164,7 +147,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             earlier,
             is_optional: self.is_optional,
             rewrite: None,
-            changed: Changed::AmongTheRest,
+            keeps_apart: false,
         }
     }
 
@@ -190,59 +173,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     async fn build(&self, build: Build) -> Result<()> {
-        let output = self.patiently(|| self.build_and_spread(&build, build.layout.partition_id())).await?;
-        let inputs = match &build.source {
-            Source::Segments(segments) => segments.iter().map(|located| located.id()).collect(),
-            Source::Spool(_) => Vec::new(),
-        };
-        self.outputs.lock().push(BuildOutput { inputs, ..output });
+        let parcel = self.patiently(|| self.build_and_spread(&build)).await?;
+        self.parcels.lock().push(parcel);
         Ok(())
-    }
-
-    /// Steps 1 and 2, for the mask files of these rows.
-    pub async fn deliver_masks(&self, rows: &DeletedRows) -> Result<()> {
-        let order = |rows| BuildMask {
-            source: MaskSource::Rows(rows),
-            partition: None,
-            is_optional: self.is_optional,
-        };
-        self.build_masks(rows.by_file().into_iter().map(order).collect()).await
-    }
-
-    pub async fn build_masks(&self, orders: Vec<BuildMask>) -> Result<()> {
-        let build = |order: BuildMask| async move {
-            let output = self.patiently(|| self.build_and_spread(&order, order.partition)).await?;
-            self.outputs.lock().push(BuildOutput { masked: order.source.segments(), ..output });
-            Ok(())
-        };
-        self.side_by_side(orders.into_iter().map(build).collect(), PARCELS_AT_ONCE).await
-    }
-
-    /// The mask files that have been built, and where they were last known to be.
-    pub fn masks(&self) -> Vec<PlacedMask> {
-        let placed = |output: &BuildOutput| {
-            output.placed().map(|file| PlacedMask::new(file, output.masked.clone())).collect_vec()
-        };
-        self.outputs.lock().iter().filter(|output| output.is_mask()).flat_map(placed).collect()
-    }
-
-    /// Of the outputs that have such an input: for each worker, the segments that it has built, and their inputs.
-    pub fn by_builder(
-        &self,
-        is_wanted: impl Fn(&SegmentId) -> bool,
-    ) -> BTreeMap<String, (Vec<SegmentId>, Vec<SegmentId>)> {
-        let mut builders = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for output in self.outputs.lock().iter().filter(|output| output.inputs.iter().any(&is_wanted)) {
-            let (built, inputs) = builders.entry(output.builder.clone()).or_default();
-            built.extend(output.segments.iter().map(|info| info.id));
-            inputs.extend(&output.inputs);
-        }
-        builders
-    }
-
-    /// Gives up the mask files that have been built.
-    pub fn forget_masks(&self) {
-        self.outputs.lock().retain(|output| !output.is_mask());
     }
 
     async fn side_by_side(
@@ -264,61 +197,42 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Gives up the outputs that were built from any such segment.
-    pub fn forget_built_from(&self, is_stale: impl Fn(&SegmentId) -> bool) {
-        self.outputs.lock().retain(|output| !output.inputs.iter().any(&is_stale));
-    }
-
-    /// Gives up the outputs of rows that came from a spool.
-    pub fn forget_spooled(&self) {
-        self.outputs.lock().retain(|output| !output.is_spooled());
-    }
-
-    /// The segments that outputs have been built from.
-    pub fn inputs(&self) -> HashSet<SegmentId> {
-        self.outputs.lock().iter().flat_map(|output| output.inputs.iter().copied()).collect()
+    /// Gives up the parcels that were built from any other segment. Returns the segments that the rest were built from.
+    pub fn keep_only_those_from(&self, segments: &HashSet<SegmentId>) -> HashSet<SegmentId> {
+        let mut parcels = self.parcels.lock();
+        parcels.retain(|parcel| parcel.inputs.iter().all(|id| segments.contains(id)));
+        parcels.iter().flat_map(|parcel| parcel.inputs.iter().copied()).collect()
     }
 
     /// Takes segments of one partition and with the same holders, whose files are still there, as if they had just been built.
     pub fn adopt(&self, alike: &[Arc<Stored>], snapshot: &Snapshot) {
-        let Some(Stored { info, holders, .. }) = alike.first().map(Arc::as_ref) else { return };
+        let Some(Stored { info, holders }) = alike.first().map(Arc::as_ref) else { return };
         let holders =
             holders.iter().filter_map(|name| snapshot.workers.get(name)).map(Worker::holder).collect();
         let segments = alike.iter().map(|stored| stored.info.clone()).collect();
-        self.outputs.lock().push(BuildOutput::new(info.partition, segments, holders));
+        self.parcels.lock().push(Parcel { partition: info.partition, segments, holders, inputs: Vec::new() });
     }
 
-    /// The segments that have no row which was only copied from another.
-    pub fn with_only_changed_rows(&self) -> Vec<SegmentId> {
-        let (apart, outputs) = (self.apart.lock(), self.outputs.lock());
-        let each =
-            outputs.iter().flat_map(|output| output.segments.iter().map(move |info| (output, info.id)));
-        each.filter(|(output, id)| output.is_spooled() || apart.contains(id)).map(|(_, id)| id).collect()
+    /// Which of these a build has kept apart.
+    pub fn apart_among(&self, placed: &[Placed]) -> Vec<SegmentId> {
+        let apart = self.apart.lock();
+        placed.iter().map(|placed| placed.info.id).filter(|id| apart.contains(id)).collect()
     }
 
     /// How many segments have been built and spread.
     pub fn segments(&self) -> usize {
-        self.outputs
-            .lock()
-            .iter()
-            .filter(|output| !output.is_mask())
-            .map(|output| output.segments.len())
-            .sum()
+        self.parcels.lock().iter().map(|parcel| parcel.segments.len()).sum()
     }
 
     pub fn located(&self, snapshot: &Snapshot) -> Vec<Located> {
-        self.outputs.lock().iter().flat_map(|output| output.located(snapshot)).collect()
+        self.parcels.lock().iter().flat_map(|parcel| parcel.located(snapshot)).collect()
     }
 
-    async fn build_and_spread(
-        &self,
-        build: &impl Request<Reply = Built>,
-        partition: Option<PartitionId>,
-    ) -> Result<BuildOutput> {
+    async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
         let snapshot = self.fleet.catalog().known();
+        let partition = build.layout.partition_id();
         let mut failures = Failures::default();
         loop {
-            probe_zones_of(self.fleet, failures.workers(&snapshot), &snapshot).await;
             let homes = self.homes(&snapshot, partition, &failures);
             if homes.len() < snapshot.hosts_needed() {
                 return Err(failures.too_few(homes.len(), &snapshot));
@@ -332,16 +246,17 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     let ids = segments.iter().map(|info| info.id);
                     self.uncommitted.0.lock().extend(ids.clone());
                     self.built.lock().extend(ids);
-                    let output = BuildOutput {
-                        builder: builder.name.clone(),
-                        ..BuildOutput::new(partition, segments, vec![holder])
+                    let inputs = match &build.source {
+                        Source::Segments(segments) => segments.iter().map(|located| located.id).collect(),
+                        Source::Spool(_) => Vec::new(),
                     };
-                    self.note_litter(builder, &output);
-                    let output = self.spread(&snapshot, &output).await?;
+                    let parcel = Parcel { partition, segments, holders: vec![holder], inputs };
+                    self.note_litter(builder, &parcel);
+                    let parcel = self.spread(&snapshot, &parcel).await?;
                     // A home may have failed to fetch it because the two that have it were lost just then. That must
                     // be found out now, while it can still be built again.
-                    let is_short = output.holders.len() < snapshot.copies as usize;
-                    return if is_short { self.spread(&snapshot, &output).await } else { Ok(output) };
+                    let is_short = parcel.holders.len() < snapshot.copies as usize;
+                    return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
                 Err(error) if error.is_transient() && !self.gives_up_at(&error) => {
                     failures.note(builder, error)
@@ -361,19 +276,18 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         builder
     }
 
-    /// Has as many hosts keep the output as should and can. Those returned have said so during this call.
-    async fn spread(&self, snapshot: &Snapshot, output: &BuildOutput) -> Result<BuildOutput> {
+    /// Has as many hosts keep the parcel as should and can. Those returned have said so during this call.
+    async fn spread(&self, snapshot: &Snapshot, parcel: &Parcel) -> Result<Parcel> {
         let mut failures = Failures::default();
         let mut confirmed: Vec<Holder> = Vec::new();
-        let mut known = output.clone();
+        let mut known = parcel.clone();
         loop {
-            probe_zones_of(self.fleet, failures.workers(snapshot), snapshot).await;
-            let mut homes = self.homes(snapshot, output.partition, &failures);
+            let mut homes = self.homes(snapshot, parcel.partition, &failures);
             homes.retain(|home| confirmed.iter().all(|holder| holder.worker != home.name));
             if homes.is_empty() {
                 break;
             }
-            homes.iter().for_each(|home| self.note_litter(home, output));
+            homes.iter().for_each(|home| self.note_litter(home, parcel));
             let keep = Keep {
                 segments: known.located(snapshot),
                 distrust: self.distrusts,
@@ -389,7 +303,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                         confirmed.push(holder);
                     }
                     Ok(other) => failures.note(home, answered_by(&other)),
-                    Err(error) if error.code == Code::NoRoom => return Err(error),
+                    Err(error) if error.code == NO_ROOM => return Err(error),
                     Err(error) => failures.note(home, error),
                 }
             }
@@ -399,8 +313,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         if hosts.len() < snapshot.hosts_needed() {
             return Err(failures.too_few(hosts.len(), snapshot));
         }
-        failures.require_two_zones(&confirmed, snapshot)?;
-        Ok(BuildOutput { holders: confirmed, ..known })
+        Ok(Parcel { holders: confirmed, ..known })
     }
 
     fn homes<'s>(
@@ -421,7 +334,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         refreshes: &[Refresh],
     ) -> Result<Loaded> {
         let change = |snapshot: Arc<Snapshot>| async move {
-            let Identity { id, provenance, new_files_only, files_seen, keys_checked_at } = load.clone();
+            let Identity { id, provenance, new_files_only, files_seen } = load.clone();
             Ok(Change::Load {
                 table: self.table.clone(),
                 table_id,
@@ -431,12 +344,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 provenance,
                 new_files_only,
                 files_seen,
-                keys_checked_at,
                 refreshes: refreshes.to_vec(),
             })
         };
         if let Some(snapshot) = self.commit_once(&load.id, change).await? {
-            let rows = self.placed().iter().map(|placed| placed.info.stored_rows).sum();
+            let rows = self.placed().iter().map(|placed| placed.info.rows).sum();
             return Ok(Loaded { rows, snapshot, repeated: false });
         }
         let earlier =
@@ -460,16 +372,16 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             }
             catalog.referenced().require_not_overtaken(&self.table.name, load_id, self.since)?;
             match self.commit(change(snapshot).await?).await {
-                Err(error) if error.code == Code::RepeatedLoad => Ok(None),
+                Err(error) if error.code == "repeated_load" => Ok(None),
                 outcome => outcome.map(Some),
             }
         };
         // Whatever stopped the last attempt, an earlier one may have gone in.
         self.patiently(attempt).await.map_err(|error| {
-            let is_plain = ![Code::OutcomeUnknown, Code::CatalogFull, Code::LoadUndone].contains(&error.code);
+            let is_plain = !["outcome_unknown", "catalog_full", "load_undone"].contains(&error.code.as_str());
             if is_plain && self.is_in_doubt.load(Ordering::Relaxed) {
                 let message = format!("the catalog may or may not have taken the load; since then, {error}");
-                return Error::transient(Code::OutcomeUnknown, message);
+                return Error::transient("outcome_unknown", message);
             }
             error
         })
@@ -485,33 +397,39 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.patiently(confirm).await
     }
 
+    /// Steps 3 and 4, for a compaction. It is not worth a second attempt.
+    pub async fn commit_replacing(&self, table_id: u64, removed: Vec<SegmentId>) -> Result<()> {
+        let snapshot = self.fleet.latest().await?;
+        let added = self.confirm(&snapshot).await?;
+        self.commit(Change::Replace { table_id, begun: snapshot.version, removed, added }).await.map(drop)
+    }
+
     /// Step 3.
     pub async fn confirm(&self, snapshot: &Snapshot) -> Result<Vec<Placed>> {
-        let outputs = self.outputs.lock().clone();
+        let parcels = self.parcels.lock().clone();
         let confirming =
-            stream::iter(outputs).map(|output| async move { self.spread(snapshot, &output).await });
-        let outputs: Vec<BuildOutput> = confirming.buffer_unordered(PARCELS_AT_ONCE).try_collect().await?;
-        *self.outputs.lock() = outputs;
+            stream::iter(parcels).map(|parcel| async move { self.spread(snapshot, &parcel).await });
+        let parcels: Vec<Parcel> = confirming.buffer_unordered(PARCELS_AT_ONCE).try_collect().await?;
+        *self.parcels.lock() = parcels;
         Ok(self.placed())
     }
 
     /// The segments that have been built, and where they were last known to be.
     pub fn placed(&self) -> Vec<Placed> {
-        self.outputs.lock().iter().filter(|output| !output.is_mask()).flat_map(BuildOutput::placed).collect()
+        let parcels = self.parcels.lock();
+        let placed = parcels.iter().flat_map(|parcel| {
+            parcel.segments.iter().map(|info| Placed { info: info.clone(), copies: parcel.holders.clone() })
+        });
+        placed.collect()
     }
 
     pub async fn commit(&self, change: Change) -> Result<u64> {
-        self.commit_by(self.fleet.commit(change)).await
-    }
-
-    /// Awaits a commit that names all the outputs.
-    pub async fn commit_by(&self, commit: impl Future<Output = Result<Arc<Snapshot>>>) -> Result<u64> {
-        let outcome = commit.await;
-        let may_go_in = |error: &Error| [Code::OutcomeUnknown, Code::CatalogFull].contains(&error.code);
+        let outcome = self.fleet.commit(change).await;
+        let may_go_in = |error: &Error| ["outcome_unknown", "catalog_full"].contains(&error.code.as_str());
         if outcome.as_ref().err().is_none_or(may_go_in) {
             self.is_in_doubt.fetch_or(outcome.is_err(), Ordering::Relaxed);
-            let outputs = self.outputs.lock();
-            let offered = outputs.iter().flat_map(|output| &output.segments);
+            let parcels = self.parcels.lock();
+            let offered = parcels.iter().flat_map(|parcel| &parcel.segments);
             self.offered.lock().extend(offered.map(|info| info.id));
         }
         outcome.map(|snapshot| snapshot.version)
@@ -530,14 +448,14 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         join_all(removals.collect::<Vec<_>>()).await;
     }
 
-    fn note_litter(&self, worker: &Worker, output: &BuildOutput) {
-        let ids = output.segments.iter().map(|info| info.id);
+    fn note_litter(&self, worker: &Worker, parcel: &Parcel) {
+        let ids = parcel.segments.iter().map(|info| info.id);
         self.litter.lock().entry(worker.name.clone()).or_default().extend(ids);
     }
 
     /// A compaction does not go on asking for a segment that nobody can send. Those who must have it would wait behind that.
     fn gives_up_at(&self, error: &Error) -> bool {
-        error.code == Code::NoRoom || self.is_optional && error.code == Code::NoCopy
+        error.code == NO_ROOM || self.is_optional && error.code == "no_copy"
     }
 
     /// Repeats a step for as long as waiting may help.
@@ -545,7 +463,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         for _ in 1..ATTEMPTS {
             match attempt().await {
                 Err(error) if self.gives_up_at(&error) => return Err(error),
-                Err(error) if error.is_transient() && !FULL.contains(&error.code) => {
+                Err(error) if error.is_transient() && !FULL.contains(&error.code.as_str()) => {
                     tracing::debug!(table = self.table.name, %error, "trying again");
                     self.fleet.sleep(BETWEEN_ATTEMPTS).await;
                 }
@@ -565,31 +483,14 @@ impl<F> Drop for Delivery<'_, F> {
     }
 }
 
-impl BuildOutput {
-    fn new(partition: Option<PartitionId>, segments: Vec<SegmentInfo>, holders: Vec<Holder>) -> Self {
-        Self { partition, segments, holders, inputs: Vec::new(), builder: String::new(), masked: Vec::new() }
-    }
-
-    fn is_mask(&self) -> bool {
-        !self.masked.is_empty()
-    }
-
-    /// So is one that was adopted.
-    fn is_spooled(&self) -> bool {
-        !self.is_mask() && self.inputs.is_empty()
-    }
-
-    fn placed(&self) -> impl Iterator<Item = Placed> {
-        self.segments.iter().map(|info| Placed { info: info.clone(), copies: self.holders.clone() })
-    }
-
+impl Parcel {
     fn located(&self, snapshot: &Snapshot) -> Vec<Located> {
         let holders = self.holders.iter().map(|holder| &holder.worker);
         self.segments.iter().map(|info| Located::on(info.id, holders.clone(), snapshot)).collect()
     }
 }
 
-/// The workers that have failed in one attempt at one output, and why.
+/// The workers that have failed in one attempt at one parcel, and why.
 #[derive(Default)]
 struct Failures(BTreeMap<String, Error>);
 
@@ -598,43 +499,26 @@ impl Failures {
         self.0.insert(worker.name.clone(), error);
     }
 
-    fn workers<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        self.0.keys().map(|name| &snapshot.workers[name]).collect()
-    }
-
     fn allow(&self, worker: &Worker) -> bool {
         !self.0.contains_key(&worker.name)
-    }
-
-    /// Rows stay in one zone only while the others are down, and not if one answers but is full, or cannot fetch them.
-    fn require_two_zones(&self, holders: &[Holder], snapshot: &Snapshot) -> Result<()> {
-        let holders = || holders.iter().map(|holder| &snapshot.workers[&holder.worker]);
-        if self.0.is_empty() || snapshot.copies == 1 || count_zones(holders()) > 1 {
-            return Ok(());
-        }
-        let mut refusals =
-            self.0.iter().filter(|(_, error)| [Code::DiskFull, Code::NoCopy].contains(&error.code));
-        let elsewhere =
-            refusals.find(|(name, _)| count_zones(holders().chain([&snapshot.workers[*name]])) > 1);
-        elsewhere.map_or(Ok(()), |(_, error)| Err(error.clone().during("the rows must be in two zones")))
     }
 
     fn too_few(self, hosts: usize, snapshot: &Snapshot) -> Error {
         let situation =
             format!("the rows must be on {} hosts, and {hosts} can take them", snapshot.hosts_needed());
-        if let Some((name, _)) = self.0.iter().find(|(_, error)| error.code == Code::DiskFull) {
+        if let Some((name, _)) = self.0.iter().find(|(_, error)| error.code == "disk_full") {
             let advice = "free some space or add a worker";
             return Error::transient(
-                Code::DiskFull,
+                "disk_full",
                 format!("{situation}: the disk of {name} is full; {advice}"),
             );
         }
         let cause = self.0.values().next().map_or("the others do not answer", |error| &error.message);
-        Error::transient(Code::TooFewCopies, format!("{situation}: {cause}; see `ballpark status`"))
+        Error::transient("too_few_copies", format!("{situation}: {cause}; see `ballpark status`"))
     }
 }
 
 /// Addresses are reused, so the worker that answers may not be the one that was meant.
 fn answered_by(other: &Holder) -> Error {
-    Error::transient(Code::Unreachable, format!("its address now belongs to {}", other.worker))
+    Error::transient("unreachable", format!("its address now belongs to {}", other.worker))
 }

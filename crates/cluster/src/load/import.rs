@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ballpark_catalog::{Definition, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading};
 use ballpark_transport::{Request, Router};
 use futures::future::try_join_all;
@@ -78,7 +78,7 @@ impl Coordinator {
         if let Some(file) = import.files.iter().find(|file| !self.loads.places.allow(&file.place)) {
             let advice = "an admin names such places with the coordinators' --allow-source";
             return Err(Error::user(
-                Code::Forbidden,
+                "forbidden",
                 format!("the cluster may not read {}; {advice}", file.place),
             ));
         }
@@ -113,7 +113,7 @@ impl Coordinator {
     ) -> Result<Vec<Spooled>> {
         let orders =
             orders.into_iter().enumerate().sorted_by_key(|(_, order)| bytes(&order.files)).collect_vec();
-        let mut failure = Error::transient(Code::TooFewCopies, "no worker answers; see `ballpark status`");
+        let mut failure = Error::transient("too_few_copies", "no worker answers; see `ballpark status`");
         let (mut waiting, mut workers, done) = (orders, workers.to_vec(), Mutex::new(BTreeMap::new()));
         let suspects = Mutex::new(HashSet::new());
         for _ in 0..ATTEMPTS {
@@ -124,7 +124,7 @@ impl Coordinator {
                     let reading = async {
                         self.renew(order.import, worker).await?;
                         self.call(worker, &order).await.map_err(|error| {
-                            let is_again = error.code == Code::Unreachable && !suspects.lock().insert(at);
+                            let is_again = error.code == "unreachable" && !suspects.lock().insert(at);
                             if is_again { ends_its_readers(&order.files) } else { error }
                         })
                     };
@@ -158,7 +158,7 @@ fn ends_its_readers(files: &[File]) -> Error {
     let others = if files.len() > 1 { format!(" and {} more files", files.len() - 1) } else { String::new() };
     let advice = "see their logs, and run the load again only if they were lost for another reason";
     Error::user(
-        Code::ReadersLost,
+        "readers_lost",
         format!(
             "two workers in turn were lost while they read {first}{others}, so nothing was loaded; {advice}"
         ),
@@ -212,7 +212,7 @@ impl ReadFiles {
         for block in futures::executor::block_on_stream(blocks(batches, self.partitions.unwrap_or(1)).boxed())
         {
             if dropped.is_cancelled() {
-                return Err(Error::transient(Code::Missing, "the load has ended"));
+                return Err(Error::transient("missing", "the load has ended"));
             }
             digest += match self.partitions {
                 Some(partitions) => split(block?.of_many(), &self.table, partitions, spool)?,

@@ -24,46 +24,35 @@ mod delivery;
 mod digest;
 mod import;
 mod leases;
-mod mask;
-mod moves;
 mod publish;
-mod replace;
 mod request;
 mod route;
 mod select;
 #[cfg(test)]
 mod simulation;
 mod spool;
-mod upsert;
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Catalog, Definition, Provenance, Snapshot};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::Router;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
-pub(crate) use self::build::{Build, Builds, Changed, Source, routes as worker_routes, stretch_rows};
+pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes, stretches};
 pub(crate) use self::delivery::{Delivery, Uncommitted};
-pub(crate) use self::digest::digest;
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
 pub(crate) use self::leases::{Shares, Spooler};
-pub(crate) use self::mask::{BuildMask, MaskSource};
-pub(crate) use self::moves::FindLateDeletions;
-pub use self::publish::{Publish, Replacing};
-pub(crate) use self::replace::replace_table;
+pub use self::publish::{OUTSIDE_RANGE, Publish, Replacing};
 pub use self::request::LoadRequest;
 pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;
 pub(crate) use self::spool::{from_ipc, to_ipc};
-use crate::access::record_owner;
-use crate::keys::{FewKeys, KeyCheck};
 use crate::{Caller, Coordinator};
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
@@ -86,7 +75,6 @@ pub(crate) struct Identity {
     pub provenance: Provenance,
     pub new_files_only: bool,
     pub files_seen: Option<u64>,
-    pub keys_checked_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,8 +89,6 @@ pub struct Loaded {
 pub(crate) struct Loads {
     admitted: Semaphore,
     running: Semaphore,
-    /// Held from the check of a quota to the commit, so that two loads cannot both take the last of it.
-    quota_turn: Semaphore,
     /// Shared by all loads: one for each block that is being routed.
     cores: Arc<Semaphore>,
     pub spooler: Arc<Spooler>,
@@ -118,7 +104,6 @@ impl Loads {
         Self {
             admitted: Semaphore::new(at_once + LOADS_WAITING),
             running: Semaphore::new(at_once),
-            quota_turn: Semaphore::new(1),
             cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
             spooler,
             places,
@@ -146,7 +131,7 @@ impl Coordinator {
         before_commit: impl FnOnce() -> Result<()>,
     ) -> Result<Loaded> {
         let overloaded =
-            |_| Error::transient(Code::Overloaded, "too many loads are waiting here; try again later");
+            |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
         let _admitted = self.loads.admitted.try_acquire().map_err(overloaded)?;
         let _running = self.loads.running.acquire().await;
 
@@ -157,28 +142,10 @@ impl Coordinator {
         request.table = self.name_now(&request.table, request.table_id, identity, writer, &snapshot);
         if !id.starts_with(crate::Backup::LOAD_ID) {
             request.require_no_namesake(&snapshot)?;
-            request.require_meant_schema(&snapshot)?;
         }
-        let quota = request.quota(&snapshot);
-        let rows = match (rows, &quota) {
-            (Rows::Sent(batches), Some(quota)) => Rows::Sent(quota.limit(batches)),
-            (rows, _) => rows,
-        };
         let history = self.catalog.referenced();
         let former = history.as_loaded(&request.table, request.part_of.as_ref().unwrap_or(&id));
-        if let Some(upsert) = &request.upsert {
-            let columns = former
-                .as_ref()
-                .map(|it| &it.schema)
-                .or(snapshot.tables.get(&request.table).map(|it| &it.schema));
-            request.schema = upsert.stored_columns(&request.schema, columns)?;
-        }
         let table = request.definition(&snapshot, former)?;
-        if let Some(upsert) = &request.upsert {
-            drop(history);
-            quota.iter().try_for_each(|quota| quota.require_room(&[], &snapshot))?;
-            return self.upsert(&request, upsert, (id, &table), rows).await;
-        }
         if history.receipt(&table.name, &id).is_some() {
             drop(history);
             let digest = match rows {
@@ -188,49 +155,33 @@ impl Coordinator {
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
             return self.witness_load(loaded.snapshot).await.map(|()| loaded);
         }
-        request.require_same_table(&history, &id)?;
+        snapshot.expect_table(&request.table, request.table_id)?;
+        if request.table_id.is_none() && request.since.is_none() {
+            let may_read = |name: &str| writer.is_none_or(|it| it.may_read(&history.latest().access, name));
+            history.require_not_renamed(&request.table, &id, may_read)?;
+        }
         drop(history);
         self.require_hosts(&snapshot)?;
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
         let outcome = async {
-            let mut few = FewKeys::new(&table)?;
             let digest = match rows {
                 Rows::Sent(batches) => {
-                    let batches = batches.inspect_ok(|rows| few.note(rows)).boxed();
                     self.build_sent(batches, &table, snapshot.partitions, &delivery).await?
                 }
-                Rows::Imported(import) => {
-                    few.give_up();
-                    self.import(&import, &table, Some(&delivery)).await?
-                }
+                Rows::Imported(import) => self.import(&import, &table, Some(&delivery)).await?,
             };
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let LoadRequest { new_files_only, files_seen, .. } = request;
-            let identity = Identity { id, provenance, new_files_only, files_seen, keys_checked_at: None };
+            let identity = Identity { id, provenance, new_files_only, files_seen };
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
             self.require_writer(request.writer.as_ref(), &request.table)?;
             self.require_reader(request.writer.as_ref(), &table.name)?;
-            let mut keys = KeyCheck::of_delivery(&delivery, &identity.id, few).await?;
-            let turn = if quota.is_some() { Some(self.loads.quota_turn.acquire().await) } else { None };
-            quota
-                .iter()
-                .try_for_each(|quota| quota.require_room(&delivery.placed(), &self.catalog.known()))?;
-            let mut before_commit = Some(before_commit);
-            let loaded = loop {
-                let identity = Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
-                before_commit.take().map_or(Ok(()), |tell| tell())?;
-                match delivery.commit_load(table_id, &identity, &carried.refreshes).await {
-                    Err(error) if error.code == Code::KeysUnchecked => {}
-                    outcome => break outcome?,
-                }
-            };
-            drop((carried, keys, turn));
-            if let Some(writer) = &request.writer {
-                record_owner(&self.catalog, writer, &request.table, loaded.snapshot).await;
-            }
+            before_commit()?;
+            let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
+            drop(carried);
             self.witness_load(loaded.snapshot).await.map(|()| loaded)
         }
         .await;
@@ -243,7 +194,7 @@ impl Coordinator {
         if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
             let advice = "start a worker on another, or give the coordinators --allow-one-host";
             let message = format!("the rows must be on 2 hosts, and fewer have joined; {advice}");
-            return Err(Error::user(Code::TooFewHosts, message));
+            return Err(Error::user("too_few_hosts", message));
         }
         Ok(())
     }
@@ -274,7 +225,7 @@ impl Coordinator {
 
     fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
         let now = self.catalog.known();
-        writer.map_or(Ok(()), |writer| writer.require_load(table, &now))
+        writer.map_or(Ok(()), |writer| ballpark_sql::require_writable(table, &writer.sight_of(&now, &now)))
     }
 
     /// The key of a staging table may spell the name of a table that an earlier release let be made, with grants of its own.
@@ -283,7 +234,7 @@ impl Coordinator {
     }
 
     /// Returns the rows' digest.
-    pub(crate) async fn build_sent(
+    async fn build_sent(
         &self,
         batches: BoxStream<'_, Result<RecordBatch>>,
         table: &Definition,
@@ -310,8 +261,8 @@ impl Coordinator {
 
 impl Loaded {
     /// What the load with this id did, if it had the rows of this digest.
-    pub(crate) fn earlier(catalog: &Catalog, table: &str, load_id: &str, digest: u128) -> Result<Self> {
-        let dropped = || Error::user(Code::TableChanged, "the table was dropped as soon as it was loaded");
+    fn earlier(catalog: &Catalog, table: &str, load_id: &str, digest: u128) -> Result<Self> {
+        let dropped = || Error::user("table_changed", "the table was dropped as soon as it was loaded");
         let receipt = catalog.receipt(table, load_id).ok_or_else(dropped)?;
         if receipt.digest != digest {
             let rows = receipt.rows;
@@ -320,7 +271,7 @@ impl Loaded {
             let message = format!(
                 "the load id {load_id:?} was used before, for a different load of {rows} rows into {table}, so nothing was loaded; {advice}"
             );
-            return Err(Error::user(Code::LoadIdReused, message));
+            return Err(Error::user("load_id_reused", message));
         }
         Ok(Self { rows: receipt.rows, snapshot: receipt.version, repeated: true })
     }

@@ -1,23 +1,18 @@
 //! The end of a load that came in parts: its staging table's rows enter the real table, all at once.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ballpark_catalog::{
     Change, Definition, HolderChange, NO_TABLE, Placed, Publication, Snapshot, staging_name,
 };
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Statement, Write};
-use ballpark_sql::parse::parse;
 use ballpark_sql::quoted;
-use ballpark_sql::visit::visit_relations;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Delivery, Loaded};
-use crate::amend::Terms;
-use crate::correct::{Besides, correct, count_unmatched};
-use crate::keys::KeyCheck;
+use crate::correct::Besides;
 use crate::{Caller, Coordinator, Role};
 
 /// With `replacing` misspelt, it would add rows to those that they were to replace.
@@ -41,6 +36,9 @@ pub struct Publish {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_outside_range: bool,
 }
+
+/// The code of the error that refuses a replacement whose rows do not all meet its condition.
+pub const OUTSIDE_RANGE: &str = "outside_range";
 
 /// Rows that leave the table in the same step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +83,6 @@ impl Coordinator {
                 load_id: load_id.clone(),
                 new_files_only,
                 files_seen,
-                keys_checked_at: None,
                 confirmed: Default::default(),
             };
             self.verify_staged(&publication.staging).await?;
@@ -95,20 +92,9 @@ impl Coordinator {
                 self.require_within_range(&publication, condition).await?;
             }
             self.require_writer(Some(writer), table)?;
-            let staged = Vec::from_iter(snapshot.table(&publication.staging)?.segments.iter().cloned());
-            let mut keys = KeyCheck::of_load(self, &publication.table, &load_id, &staged)
-                .await?
-                .replacing(replacing.clone());
-            loop {
-                let publication =
-                    Publication { keys_checked_at: keys.catch_up().await?, ..publication.clone() };
-                let outcome = match &replacing {
-                    Some(replacing) => self.replace(publication, replacing).await,
-                    None => self.append_staged(&publication).await,
-                };
-                if !outcome.as_ref().is_err_and(|error| error.code == Code::KeysUnchecked) {
-                    break outcome;
-                }
+            match &replacing {
+                Some(replacing) => self.replace(publication, replacing).await,
+                None => self.append_staged(&publication).await,
             }
         };
         let published = match self.catalog.receipt(table, &load_id) {
@@ -120,9 +106,6 @@ impl Coordinator {
         };
         let loaded =
             Loaded { repeated: !published, ..Loaded::earlier(&self.catalog, table, &load_id, identity)? };
-        if published {
-            crate::access::record_owner(&self.catalog, writer, table, loaded.snapshot).await;
-        }
         self.witness_load(loaded.snapshot).await.map(|()| loaded)
     }
 
@@ -139,7 +122,7 @@ impl Coordinator {
     async fn replace(&self, mut publication: Publication, replacing: &Replacing) -> Result<bool> {
         if publication.table_id.is_none() {
             match self.append_staged(&Publication { table_id: Some(NO_TABLE), ..publication.clone() }).await {
-                Err(error) if error.code == Code::TableExists => {
+                Err(error) if error.code == "table_exists" => {
                     publication.table_id =
                         Some(self.catalog.known().tables.get(&publication.table.name).ok_or(error)?.id);
                 }
@@ -151,16 +134,19 @@ impl Coordinator {
             Replacing::Where(condition) => Some(condition.as_str()),
         };
         let plan = self.plan_deletion(&publication.table.name, condition).await?;
-        let terms =
-            Terms { publication: Some(publication), forgets_files: condition.is_none(), ..Terms::default() };
-        correct(self, &plan, Besides { terms, ..Besides::default() }).await.map(|_| true)
+        let besides = Besides {
+            publication: Some(publication),
+            forgets_files: condition.is_none(),
+            ..Besides::default()
+        };
+        self.correct(&plan, besides).await.map(|_| true)
     }
 
     /// A staged row outside the range would be added beside the table's own version of it, which is not deleted.
     async fn require_within_range(&self, publication: &Publication, condition: &str) -> Result<()> {
         // The condition may qualify its columns by the name of the real table.
         let staged = format!("{} AS {}", quoted(&publication.staging), quoted(&publication.table.name));
-        let outside = count_unmatched(self, &self.plan_delete_from(&staged, Some(condition)).await?).await?;
+        let outside = self.count_unmatched(&self.plan_delete_from(&staged, Some(condition)).await?).await?;
         if outside == 0 {
             return Ok(());
         }
@@ -168,7 +154,7 @@ impl Coordinator {
             "the condition {condition} does not hold for {outside} of the load's rows, so nothing was replaced; widen \
              it, leave those rows out with --where, or add them to the table's own with --allow-outside-range"
         );
-        Err(Error::user(Code::OutsideRange, message))
+        Err(Error::user(OUTSIDE_RANGE, message))
     }
 
     /// Copies that were made days ago may have rotted. This mends them, and fails if it cannot. It reads them all, so it is done
@@ -214,22 +200,11 @@ impl Coordinator {
     /// `from` is SQL, and may have an alias.
     async fn plan_delete_from(&self, from: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
         let condition = condition.map_or(String::new(), |condition| format!(" WHERE {condition}"));
-        let sql = format!("DELETE FROM {from}{condition}");
-        let has_subquery =
-            || Error::user(Code::Unsupported, "the condition of a replacement cannot have a subquery");
-        // The writer may not be an admin, so not even an error may tell of another table.
-        let mut tables = 0;
-        _ = visit_relations(&parse(&sql)?, |_| {
-            tables += 1;
-            ControlFlow::<()>::Continue(())
-        });
-        if tables > 1 {
-            return Err(has_subquery());
-        }
+        // Only an admin gets this far.
         let admin = Caller::new(&self.name, Role::Admin);
-        match self.plan(&sql, &admin).await? {
+        match self.plan(&format!("DELETE FROM {from}{condition}"), &admin).await? {
             Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
-            _ => Err(has_subquery()),
+            _ => Err(Error::bug("a DELETE was planned as something else")),
         }
     }
 }

@@ -4,18 +4,13 @@ use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_catalog::{
-    Definition, History, PUBLIC, PUBLIC_SCHEMA, Snapshot, is_staged_by_a_load, personal_schema_of,
-    require_table_name, schema_granted_by, staged_for, staging_name,
-};
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{ColumnMap, conform, find_column, key_names, primary_key, stored_schema};
-use itertools::Itertools;
+use ballpark_catalog::{Definition, PUBLIC, Snapshot, is_staged_by_a_load, require_table_name, staging_name};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{conform, find_column, stored_schema};
 
 use super::digest::FORMER_NAME;
-use crate::access::Quota;
+use crate::Caller;
 use crate::access::history::require_history_columns;
-use crate::{Caller, Upsert};
 
 #[derive(Clone)]
 pub struct LoadRequest {
@@ -25,10 +20,6 @@ pub struct LoadRequest {
     pub table_id: Option<u64>,
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
-    /// The names of its columns, in order. Unless there is a shard key, the first is that too.
-    pub primary_key: Vec<String>,
-    /// Without this, the rows are only added.
-    pub upsert: Option<Upsert>,
     pub load_id: Option<String>,
     /// No other load has this id, so whichever table has had it is this load's.
     pub id_is_random: bool,
@@ -62,8 +53,6 @@ impl Default for LoadRequest {
             since: None,
             shard_key,
             time_column,
-            primary_key: Vec::new(),
-            upsert: None,
             load_id,
             schema,
             files,
@@ -83,17 +72,13 @@ impl LoadRequest {
         if is_staged_by_a_load(&self.table) {
             let message =
                 format!("{} has the parts of a load that is under way, and takes no other rows", self.table);
-            return Err(Error::user(Code::BadRequest, message));
+            return Err(Error::user("bad_request", message));
         }
         let table = match (snapshot.tables.get(&self.table), former) {
-            (Some(table), None)
-                if self.planned.as_ref().is_some_and(|planned| {
-                    *planned != table.schema && !ColumnMap::only_adds(planned, &table.schema)
-                }) =>
-            {
+            (Some(table), None) if self.planned.as_ref().is_some_and(|planned| *planned != table.schema) => {
                 let message =
                     format!("table {} was given other columns meanwhile; nothing was inserted", table.name);
-                return Err(Error::user(Code::TableChanged, message));
+                return Err(Error::user("table_changed", message));
             }
             (None, _) => self.defining()?,
             (Some(table), None) => self.matching(table.definition())?,
@@ -105,22 +90,9 @@ impl LoadRequest {
         Ok(Definition { name, ..table })
     }
 
-    /// Of a load whose id the table has not had.
-    pub(super) fn require_same_table(&self, history: &History, id: &str) -> Result<()> {
-        history.latest().expect_table(&self.table, self.table_id)?;
-        if self.table_id.is_some() || self.since.is_some() {
-            return Ok(());
-        }
-        let may_read =
-            |name: &str| self.writer.as_ref().is_none_or(|it| it.may_read(&history.latest().access, name));
-        history.require_not_renamed(&self.table, id, may_read)
-    }
-
     /// A load takes a name as it is written, and SQL does not. Whoever writes it alike in both means one table.
     pub(super) fn require_no_namesake(&self, snapshot: &Snapshot) -> Result<()> {
-        // Users' names may differ only in their capitals.
-        let (owner, rest) = self.table.split_at(personal_schema_of(&self.table).map_or(0, str::len));
-        let (name, folded) = (&self.table, format!("{owner}{}", rest.to_lowercase()));
+        let (name, folded) = (&self.table, self.table.to_lowercase());
         let exists = |name: &str| snapshot.tables.contains_key(name) || snapshot.views.contains_key(name);
         // A table may be closed before its first load.
         let readers = &snapshot.access.readers;
@@ -134,40 +106,9 @@ impl LoadRequest {
         };
         let advice = format!("load into {in_sql}, or choose another name");
         Err(Error::user(
-            Code::TableExists,
+            "table_exists",
             format!("there is no table \"{name}\", and SQL takes that name for {in_sql}; {advice}"),
         ))
-    }
-
-    /// `Private.bid` or `db.hr.pay` would be a table in `public` with a dot in its name, which everybody could read.
-    pub(super) fn require_meant_schema(&self, snapshot: &Snapshot) -> Result<()> {
-        let name = staged_for(&self.table);
-        if snapshot.has_relation(name) {
-            return Ok(());
-        }
-        if schema_granted_by(name).is_some() {
-            return Err(Error::user(
-                Code::BadSchema,
-                format!("the name {name} is kept for a schema's grants"),
-            ));
-        }
-        let written =
-            name.rsplit_once('.').filter(|_| snapshot.access.schemas.split(name).0 == PUBLIC_SCHEMA);
-        let Some((prefix, table)) = written else { return Ok(()) };
-        let plain = |part: &str| part.trim_matches(['"', '`', ' ']).to_lowercase();
-        let is_meant = |schema: &String| {
-            schema != PUBLIC_SCHEMA && prefix.split('.').take(2).any(|part| plain(part) == plain(schema))
-        };
-        let Some(schema) = snapshot.listed_schemas().into_iter().find(is_meant) else { return Ok(()) };
-        let advice = format!("load into {schema}.{}, or choose another name", plain(table));
-        Err(Error::user(
-            Code::BadSchema,
-            format!("{name} would be in public, since a load takes a name as it is written; {advice}"),
-        ))
-    }
-
-    pub(super) fn quota(&self, snapshot: &Snapshot) -> Option<Quota> {
-        Quota::on(&self.table, self.writer.as_ref()?, snapshot)
     }
 
     /// The table that this load would create.
@@ -178,14 +119,7 @@ impl LoadRequest {
         let shard_key = column(&schema, "shard key", &self.shard_key)?;
         let time_column = column(&schema, "time column", &self.time_column)?;
         let table = Definition { name: self.table.clone(), schema, shard_key, time_column };
-        let table = table.keyed_by(&self.key_in(&table.schema)?)?;
         table.require_fit_time_column().map(|()| table)
-    }
-
-    fn key_in(&self, schema: &SchemaRef) -> Result<Vec<usize>> {
-        let columns =
-            self.primary_key.iter().map(|name| column(schema, "primary key's", &Some(name.clone())));
-        columns.flatten_ok().collect()
     }
 
     /// The table's definition, if this load says nothing against it.
@@ -205,19 +139,8 @@ impl LoadRequest {
                     "the {role} of {} is {has}, not {name}; leave it out, or load into a new table",
                     table.name
                 );
-                return Err(Error::user(Code::SchemaMismatch, message));
+                return Err(Error::user("schema_mismatch", message));
             }
-        }
-        if !self.primary_key.is_empty() && self.key_in(&table.schema)? != primary_key(&table.schema) {
-            let (has, asked) = (key_names(&table.schema).join(", "), self.primary_key.join(", "));
-            let message = match has.as_str() {
-                "" => format!(
-                    "{0} has no primary key; first ALTER TABLE {0} ADD PRIMARY KEY ({asked})",
-                    table.name
-                ),
-                _ => format!("the primary key of {} is ({has}), not ({asked}); leave it out", table.name),
-            };
-            return Err(Error::user(Code::SchemaMismatch, message));
         }
         Ok(table)
     }
@@ -241,7 +164,7 @@ fn column(schema: &SchemaRef, role: &str, name: &Option<String>) -> Result<Optio
     let unknown = || {
         let names: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
         Error::user(
-            Code::UnknownColumn,
+            "unknown_column",
             format!("the {role} {name} is not one of the columns: {}", names.join(", ")),
         )
     };

@@ -14,7 +14,7 @@ use arrow::array::RecordBatch;
 use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::PartitionId;
 use ballpark_transport::{Peers, Request, Router};
 use bytes::Bytes;
@@ -114,7 +114,7 @@ impl Spool {
     fn read(&self, ReadSpool { partition, pieces, .. }: ReadSpool) -> Result<Vec<Bytes>> {
         let extents =
             self.contents.lock().shares.get(&partition).and_then(|all| Some(all.get(pieces)?.to_vec()));
-        let extents = extents.ok_or_else(|| Error::user(Code::BadRequest, "the spool has no such pieces"))?;
+        let extents = extents.ok_or_else(|| Error::user("bad_request", "the spool has no such pieces"))?;
         extents.into_iter().map(|extent| self.read_piece(extent)).collect()
     }
 
@@ -122,7 +122,7 @@ impl Spool {
         let mut bytes = vec![0; extent.length];
         self.file.read_exact_at(&mut bytes, extent.offset)?;
         if crc32fast::hash(&bytes) != extent.checksum {
-            return Err(Error::transient(Code::Corrupt, "a disk damaged the rows; load them again"));
+            return Err(Error::transient("corrupt", "a disk damaged the rows; load them again"));
         }
         Ok(bytes.into())
     }
@@ -267,7 +267,7 @@ impl Request for ReadSpool {
 pub(super) fn routes(router: Router, spools: &Arc<Spools>) -> Router {
     router.call(with(spools, |spools, request: ReadSpool| async move {
         let spool = spools.0.lock().get(&request.spool).cloned();
-        let spool = spool.ok_or_else(|| Error::transient(Code::Missing, "the load has ended"))?;
+        let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
         blocking(move || spool.read(request)).await
     }))
 }

@@ -11,16 +11,16 @@
 //! may not be able to bear. So while its queries are being asked, it gives way only for wishes that are worth more than they.
 //!
 //! The budget moves with every load, compaction and dropped table. So a projection that has outgrown it twice must wait
-//! before it is made again, and longer each time. So must one that corrections keep emptying before any query has read it.
-//! It would otherwise be built for ever, with every idle core, and its table would not be compacted meanwhile.
+//! before it is made again, and longer each time.
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{
-    Prejoin, Projection, ProjectionChange, ProjectionDefinition, Snapshot, SourceColumn, ValueBytes,
+    Prejoin, Projection, ProjectionChange, ProjectionDefinition, Snapshot, SourceColumn, Summary,
 };
+use ballpark_storage::SegmentInfo;
 use itertools::Itertools;
 
 use super::LayoutOptions;
@@ -32,14 +32,10 @@ const LEAST_ASKINGS: f64 = 4.5;
 const SETTLED_AFTER: Duration = Duration::from_secs(5);
 /// For a projection that has outgrown the budget once, twice, and so on. It is forgiven after twice the last of these.
 const PAUSES_IN_MINUTES: [u64; 5] = [0, 5, 20, 60, 240];
-/// A projection is dropped once so many of its builds in a row were in vain. One that has had to wait gets one try.
-const MOST_BUILDS_IN_VAIN: u32 = 3;
 const SERVED_COUNTS: f64 = 2.0;
 /// For each row: whether it has a partner in one join, and the position of a shard key.
 const MATCH_BYTES: f64 = 0.25;
 const POSITION_BYTES: f64 = 2.0;
-/// Of its table. Only the columns and the segments that are read get side files.
-const DEALT_SHARE: f64 = 0.4;
 
 pub(super) struct Advisor {
     options: LayoutOptions,
@@ -50,19 +46,9 @@ pub(super) struct Advisor {
     /// For each table, by how much a projection had outgrown its columns, at worst, among those dropped to make room.
     outgrown: HashMap<String, f64>,
     evictions: Vec<Eviction>,
-    builds: HashMap<String, Builds>,
 }
 
-/// Of one projection.
-struct Builds {
-    /// Of its stored table, which gets another whenever it is emptied.
-    id: u64,
-    /// Its count of reads, and how often it has been emptied since that last changed.
-    reads: u64,
-    in_vain: u32,
-}
-
-/// A projection was dropped because they had outgrown the budget, or because its builds were in vain.
+/// A projection was dropped because they had outgrown the budget.
 struct Eviction {
     definition: ProjectionDefinition,
     at: Instant,
@@ -91,8 +77,8 @@ struct Choice {
 
 impl Advisor {
     pub fn new(options: LayoutOptions, now: Instant) -> Self {
-        let (reads, outgrown, evictions, builds) = Default::default();
-        Self { options, intended: (Vec::new(), now), reads, outgrown, evictions, builds }
+        let (reads, outgrown, evictions) = Default::default();
+        Self { options, intended: (Vec::new(), now), reads, outgrown, evictions }
     }
 
     pub fn advise(&mut self, snapshot: &Snapshot, demand: &Report, now: Instant) -> Vec<ProjectionChange> {
@@ -101,7 +87,6 @@ impl Advisor {
         let manual: f64 = all().filter(|it| it.reason.is_none()).map(|it| self.bytes(it, snapshot)).sum();
         let budget = self.options.budget * tables as f64 - manual;
         self.reads.retain(|name, _| snapshot.projections.contains_key(name));
-        self.builds.retain(|name, _| snapshot.projections.contains_key(name));
         self.outgrown.retain(|name, _| snapshot.tables.contains_key(name));
         self.evictions.retain(|it| {
             snapshot.tables.contains_key(&it.definition.table)
@@ -110,11 +95,6 @@ impl Advisor {
 
         let (mut kept, mut dropped): (Vec<_>, Vec<_>) =
             all().filter(|it| it.reason.is_some()).partition(|it| self.is_in_use(it, demand, now));
-        let futile = kept
-            .extract_if(.., |it| it.broken_join.is_none() && self.is_built_in_vain(it, demand))
-            .collect_vec();
-        futile.iter().for_each(|it| self.note_eviction(&it.definition, now));
-        dropped.extend(futile);
         let choices = self.choose(snapshot, demand, &kept, budget);
         let is_served = |wish: &ProjectionDefinition| {
             all().any(|it| it.broken_join.is_none() && serves(&it.definition, wish))
@@ -198,19 +178,6 @@ impl Advisor {
         let earlier = self.evictions.extract_if(.., |it| serves(definition, &it.definition));
         let repeats = earlier.map(|it| it.repeats + 1).max().unwrap_or(0);
         self.evictions.push(Eviction { definition: definition.clone(), at: now, repeats });
-    }
-
-    fn is_built_in_vain(
-        &mut self,
-        Projection { name, definition, stored, .. }: &Projection,
-        demand: &Report,
-    ) -> bool {
-        let (id, reads) = (stored.id, demand.reads.get(name).copied().unwrap_or(0));
-        let builds = self.builds.entry(name.clone()).or_insert(Builds { id, reads, in_vain: 0 });
-        let in_vain = if builds.reads == reads { builds.in_vain + u32::from(builds.id != id) } else { 0 };
-        *builds = Builds { id, reads, in_vain };
-        let has_waited = self.evictions.iter().any(|it| it.repeats > 0 && serves(definition, &it.definition));
-        in_vain >= if has_waited && reads == 0 { 1 } else { MOST_BUILDS_IN_VAIN }
     }
 
     fn is_in_use(&mut self, projection: &Projection, demand: &Report, now: Instant) -> bool {
@@ -324,9 +291,6 @@ fn overhead(projection: &Projection, snapshot: &Snapshot) -> Option<f64> {
 
 fn column_bytes(definition: &ProjectionDefinition, snapshot: &Snapshot) -> f64 {
     let sources = definition.sources().map(|name| &snapshot.tables[name]).collect_vec();
-    if definition.is_dealt() {
-        return DEALT_SHARE * sources[0].bytes() as f64;
-    }
     let value_bytes = |(source, name): &SourceColumn| {
         let table = sources[*source];
         let bytes = |at| table.segments.summary::<ValueBytes>(at).0 / table.rows().max(1) as f64;
@@ -336,6 +300,20 @@ fn column_bytes(definition: &ProjectionDefinition, snapshot: &Snapshot) -> f64 {
         + MATCH_BYTES * definition.joins.len() as f64
         + definition.shard_key.as_ref().map_or(0.0, |_| POSITION_BYTES);
     row_bytes * sources[0].rows() as f64
+}
+
+/// What a column would take if each row had a value of its own.
+#[derive(Clone, Default)]
+struct ValueBytes(f64);
+
+impl Summary for ValueBytes {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        Self(f64::from(segment.columns.of(column).value_bytes) * segment.rows as f64)
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
 }
 
 /// Whether a build has found a value twice in these columns, or in more.
@@ -349,10 +327,7 @@ pub(super) fn repeats(snapshot: &Snapshot, table: &str, columns: &[&String]) -> 
 
 /// One that has all that either has, and is clustered like the first, if both are of one table and shard key.
 fn merged(first: &ProjectionDefinition, second: &ProjectionDefinition) -> Option<ProjectionDefinition> {
-    let (mut both, mut sources) = (
-        Some(first).filter(|it| it.table == second.table && it.is_dealt() == second.is_dealt())?.clone(),
-        vec![0],
-    );
+    let (mut both, mut sources) = (Some(first).filter(|it| it.table == second.table)?.clone(), vec![0]);
     for join in &second.joins {
         let join = Prejoin { parent: sources[join.parent], ..join.clone() };
         sources.push(1 + both.joins.iter().position(|it| *it == join).unwrap_or(both.joins.len()));
@@ -381,7 +356,7 @@ mod tests {
 
     use arrow::datatypes::{DataType, Field, Schema};
     use ballpark_catalog::{Change, Definition, Stored, Table};
-    use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
+    use ballpark_storage::{ColumnStats, SegmentId};
 
     use super::*;
 
@@ -405,16 +380,13 @@ mod tests {
             let info = SegmentInfo {
                 id: SegmentId::random(),
                 partition: None,
-                stored_rows: 100,
+                rows: 100,
                 bytes: 1000,
                 columns: stats.into_iter().collect(),
             };
-            table.append(vec![Arc::new(Stored::new(info, Vec::new()))]);
-            let options = LayoutOptions {
-                replicated_rows: None,
-                budget: f64::from(columns) / 9.9,
-                unused_after: Duration::from_secs(1000),
-            };
+            table.append(vec![Arc::new(Stored { info, holders: Vec::new() })]);
+            let options =
+                LayoutOptions { budget: f64::from(columns) / 9.9, unused_after: Duration::from_secs(1000) };
             let snapshot =
                 Snapshot { tables: [(name, Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
             let now = Instant::now();
@@ -454,7 +426,7 @@ mod tests {
                     columns: info.columns[..columns].iter().cloned().collect(),
                     ..info.clone()
                 };
-                Arc::make_mut(&mut built.stored).append(vec![Arc::new(Stored::new(info, Vec::new()))]);
+                Arc::make_mut(&mut built.stored).append(vec![Arc::new(Stored { info, holders: Vec::new() })]);
                 built.pending.iter_mut().for_each(|pending| pending.clear());
                 self.snapshot.projections.insert(built.name.clone(), Arc::new(built));
             }
@@ -548,27 +520,6 @@ mod tests {
         }
         assert_eq!(made, 2);
         assert_eq!(script.after(120).len(), 2);
-    }
-
-    #[test]
-    fn a_projection_that_corrections_keep_emptying_is_given_up_unless_it_is_read() {
-        // It is made twice, and the second is emptied once before the advisor has seen it.
-        for (is_read, most_builds) in [(false, 2 * MOST_BUILDS_IN_VAIN + 1), (true, 200)] {
-            let (mut script, mut builds) = (Script { is_busy: true, ..Script::with_room_for(5) }, 0);
-            script.ask("abc", 5.0, 10.0).after(7);
-            for _ in 0..200 {
-                if let Some(projection) = script.snapshot.projections.values().next().cloned() {
-                    *script.demand.reads.entry(projection.name.clone()).or_default() += u64::from(is_read);
-                    let (name, id) = (projection.name.clone(), projection.stored.id);
-                    let emptied = ProjectionChange::Restart { name, id, broken_join: None };
-                    script.snapshot = script.snapshot.after(&Change::Projection(emptied));
-                    builds += 1;
-                }
-                script.after(1);
-            }
-            assert_eq!(builds, most_builds);
-            assert_eq!(script.after(300), ["abc"]);
-        }
     }
 
     #[test]

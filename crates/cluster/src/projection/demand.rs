@@ -6,9 +6,8 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Projection, ProjectionDefinition, SearchPath, Snapshot};
-use ballpark_error::{Code, Error};
-use ballpark_plan::Avoided;
+use ballpark_catalog::{Projection, ProjectionDefinition, Snapshot};
+use ballpark_error::Error;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -69,8 +68,6 @@ impl Wanted {
 /// A query that has ended. Finding its wishes takes another planning, which no query should wait for.
 struct Asked {
     sql: String,
-    search_path: Arc<SearchPath>,
-    avoided: Avoided,
     cpu: Duration,
     read: Vec<Arc<Projection>>,
     was_cancelled: bool,
@@ -95,20 +92,14 @@ impl Demand {
         }
     }
 
-    pub fn note(
-        &self,
-        (sql, search_path, avoided): (&str, Arc<SearchPath>, Avoided),
-        read: Vec<Arc<Projection>>,
-        cpu: Duration,
-        was_cancelled: bool,
-    ) {
+    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration, was_cancelled: bool) {
         // It would be planned again for its wishes, long after its client has left.
         if sql.len() > MOST_SQL_BYTES {
             return;
         }
         if self.is_studied {
             let mut asked = self.asked.lock();
-            asked.push_front(Asked { sql: sql.into(), search_path, avoided, cpu, read, was_cancelled });
+            asked.push_front(Asked { sql: sql.into(), cpu, read, was_cancelled });
             asked.truncate(MOST_STUDIED);
         }
     }
@@ -182,33 +173,18 @@ fn wishes(asked: &VecDeque<Asked>, snapshot: &Snapshot) -> Vec<(ProjectionDefini
     let in_time = move || match began.elapsed() > TIME_FOR_THE_CANCELLED
         && thread_time()? > spent + TIME_FOR_THE_CANCELLED
     {
-        true => Err(Error::user(Code::Cancelled, "the query was cancelled")),
+        true => Err(Error::user("cancelled", "the query was cancelled")),
         false => Ok(()),
     };
     let (mut all, mut planned) = (Vec::new(), HashMap::new());
     // The cancelled come first, and the latest of them.
-    for Asked { sql, search_path, avoided, cpu, read, was_cancelled } in
-        asked.iter().sorted_by_key(|it| !it.was_cancelled)
-    {
-        let plan = || {
-            ballpark_plan::wishes(
-                sql,
-                &Snapshot { search_path: search_path.clone(), ..snapshot.clone() },
-                avoided,
-                &repeats,
-            )
-        };
-        let wishes =
-            planned.entry((sql, search_path, avoided, was_cancelled)).or_insert_with(
-                || match was_cancelled {
-                    true => in_time().and_then(|()| ballpark_memory::overseen(in_time, plan)),
-                    false => plan(),
-                },
-            );
-        let mut wishes = wishes.clone().unwrap_or_default();
-        // A projection of a personal table would be outside its owner's quota.
-        wishes
-            .retain(|wish| wish.sources().all(|table| ballpark_catalog::personal_schema_of(table).is_none()));
+    for Asked { sql, cpu, read, was_cancelled } in asked.iter().sorted_by_key(|it| !it.was_cancelled) {
+        let plan = || ballpark_plan::wishes(sql, snapshot, &repeats);
+        let wishes = planned.entry((sql, was_cancelled)).or_insert_with(|| match was_cancelled {
+            true => in_time().and_then(|()| ballpark_memory::overseen(in_time, plan)),
+            false => plan(),
+        });
+        let wishes = wishes.clone().unwrap_or_default();
         let seconds = cpu.as_secs_f64() / wishes.len() as f64;
         all.extend(wishes.into_iter().map(|wish| {
             let unserved = f64::from(!read.iter().any(|it| serves(&it.definition, &wish)));

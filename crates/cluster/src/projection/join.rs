@@ -10,9 +10,8 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, SchemaRef};
-use ballpark_catalog::{Definition, LocatedSegment, ProjectionDefinition, Snapshot, Stored, Table, Worker};
-use ballpark_error::{Code, Error, Result};
-use ballpark_execute::seek::Partners;
+use ballpark_catalog::{Definition, ProjectionDefinition, Snapshot, Stored, Table, Worker};
+use ballpark_error::{Error, Result};
 use ballpark_scheduler::pool::Priority;
 use ballpark_storage::{Rows, Segment};
 use ballpark_transport::{Request, Router};
@@ -22,10 +21,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::lookup::{Lookup, all_valid};
+use super::lookup::{Lookup, Partners, all_valid};
 use crate::copies::{Fleet, with};
 use crate::load::{Destination, Shares};
-use crate::{Coordinator, WorkerNode};
+use crate::{Coordinator, Located, WorkerNode};
 
 /// A block calls every holder of a partner, so it should be large. This is for a worker with `AMPLE_BYTES` for each thread.
 const BLOCK_ROWS: usize = 2 << 20;
@@ -54,7 +53,7 @@ pub(super) struct Joins {
 #[derive(Serialize, Deserialize)]
 struct JoinSegments {
     joins: Arc<Joins>,
-    segments: Vec<LocatedSegment>,
+    segments: Vec<Located>,
     destination: Destination,
     priority: Priority,
 }
@@ -145,7 +144,7 @@ impl Coordinator {
     ) -> Result<Shares> {
         let held = (0..).zip(segments).flat_map(|(at, it)| it.holders.iter().map(move |name| (name, at)));
         let held: HashMap<&String, Vec<usize>> = held.into_group_map();
-        let rows: u64 = segments.iter().map(|stored| stored.live_rows()).sum();
+        let rows: u64 = segments.iter().map(|stored| stored.info.rows).sum();
         let priority = if rows <= URGENT_ROWS { Priority::FIRST } else { Priority::Background };
         let enough = (rows / (ORDERS_EACH * held.len().max(1) as u64)).max(URGENT_ROWS);
         let (joins, is_taken) = (Arc::new(joins), Mutex::new(vec![false; segments.len()]));
@@ -154,17 +153,17 @@ impl Coordinator {
             for &at in own {
                 if rows < enough && !std::mem::replace(&mut is_taken[at], true) {
                     taken.push(at);
-                    rows += segments[at].live_rows();
+                    rows += segments[at].info.rows;
                 }
             }
             Some(taken).filter(|taken| !taken.is_empty())
         };
 
         let shares = Mutex::new(Shares::new());
-        let failure = Mutex::new(Error::transient(Code::Unreachable, "no holder of a segment answers"));
+        let failure = Mutex::new(Error::transient("unreachable", "no holder of a segment answers"));
         let work = async |worker: &Worker| {
             while let Some(taken) = take(&held[&worker.name]) {
-                let located = taken.iter().map(|&at| LocatedSegment::of(&segments[at], snapshot)).collect();
+                let located = taken.iter().map(|&at| Located::of(&segments[at], snapshot)).collect();
                 let (joins, destination) = (joins.clone(), destination.clone());
                 match self
                     .call(worker, &JoinSegments { joins, segments: located, destination, priority })
@@ -194,14 +193,15 @@ impl Coordinator {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, |node, order: JoinSegments| async move { node.join_segments(order).await }))
+    super::lookup::routes(router, node)
+        .call(with(node, |node, order: JoinSegments| async move { node.join_segments(order).await }))
 }
 
 impl WorkerNode {
     async fn join_segments(self: &Arc<Self>, order: JoinSegments) -> Result<Shares> {
         let (JoinSegments { joins, segments, destination, priority }, pool) = (order, &self.tasks.pool);
-        let ids = segments.iter().map(|located| located.id()).collect_vec();
-        let segments = self.segments(segments.iter().map(Into::into).collect()).await?;
+        let ids = segments.iter().map(|located| located.id).collect_vec();
+        let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
         let bytes = BLOCK_ROWS * ROW_BYTES / AMPLE_BYTES.div_ceil(ballpark_memory::total() / pool.threads());
         let (spool, destination) = (Arc::new(self.spooler.create()?), Arc::new(destination));
 
@@ -213,7 +213,7 @@ impl WorkerNode {
                 let (mut given, mut found) = (vec![own.columns().to_vec()], Vec::new());
                 for (lookup, keys) in &joins.lookups {
                     let keys = keys.iter().map(|&(source, at)| given[source][at].clone()).collect();
-                    let Partners { is_found, columns, .. } = lookup.join(self, keys, priority).await?;
+                    let Partners { is_found, columns } = lookup.join(self, keys, priority).await?;
                     given.push(columns);
                     found.push(is_found);
                 }
@@ -225,7 +225,7 @@ impl WorkerNode {
         let blocks = stream::iter(blocks(&segments, (bytes / joins.row_bytes).max(1))).map(join);
         let joined: Result<()> =
             blocks.buffer_unordered((pool.threads() + 1).div_ceil(ORDERS_AT_ONCE)).try_collect().await;
-        if joined.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+        if joined.as_ref().is_err_and(|error| error.code == "corrupt") {
             self.distrust(&ids).await;
         }
         joined?;
@@ -238,7 +238,7 @@ impl WorkerNode {
 fn blocks(segments: &[Arc<Segment>], most: usize) -> Vec<Rows> {
     let mut blocks: Vec<Rows> = Vec::new();
     for segment in segments {
-        let (mut start, end) = (0, segment.info().stored_rows as u32);
+        let (mut start, end) = (0, segment.info().rows as u32);
         while start < end {
             if blocks.last().is_none_or(|block| block.len() == most) {
                 blocks.push(Rows::new());
@@ -249,6 +249,5 @@ fn blocks(segments: &[Arc<Segment>], most: usize) -> Vec<Rows> {
             block.push(segment, rows);
         }
     }
-    blocks.retain(|block| !block.is_empty());
     blocks
 }

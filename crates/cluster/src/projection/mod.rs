@@ -15,14 +15,14 @@ mod join;
 mod lookup;
 mod refresh;
 mod show;
-mod status;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Change, Definition, Placed, Projection, ProjectionChange, Refresh, Snapshot};
-use ballpark_error::{Code, Result};
+use ballpark_error::Result;
+use ballpark_storage::NO_ROOM;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
@@ -35,7 +35,6 @@ pub(crate) use self::demand::{Demand, routes};
 pub(crate) use self::join::routes as worker_routes;
 use self::refresh::pending_rows;
 pub(crate) use self::show::show;
-pub use self::status::{LayoutStatus, layouts};
 use crate::Coordinator;
 use crate::load::Delivery;
 
@@ -54,6 +53,9 @@ const LONGEST_REFRESH: Duration = Duration::from_secs(64 * 60);
 /// A step that has failed is tried again with half the rows, since it must fit between two faults.
 const MOST_HALVINGS: u32 = 4;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(60);
+/// Queries wait for a projection that is less than this share behind: a second for each so many of its rows, at most so long.
+const NEARLY_CURRENT: u64 = 16;
+const ROWS_WORTH_WAITING_A_SECOND: f64 = 100e6;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -63,8 +65,6 @@ pub struct LayoutOptions {
     pub budget: f64,
     /// For how long a projection that the cluster has made may go unread.
     pub unused_after: Duration,
-    /// The most rows of a partner that every worker may keep, if that is not left to the planner.
-    pub replicated_rows: Option<u64>,
 }
 
 pub(crate) struct Projections {
@@ -74,6 +74,8 @@ pub(crate) struct Projections {
     turn: Mutex<Missed>,
     /// By table.
     paces: parking_lot::Mutex<HashMap<String, Pace>>,
+    /// For each projection that a query has found behind: its last refresh, and when that was first seen to be too old.
+    behind: parking_lot::Mutex<HashMap<String, (u64, Instant)>>,
 }
 
 /// The projections that a load has given up waiting for, each with the version of its last refresh. They are left to the
@@ -111,8 +113,24 @@ pub(crate) struct Carried<'a> {
 
 impl Projections {
     pub fn new(options: LayoutOptions) -> Self {
-        let (turn, paces) = Default::default();
-        Self { options, demand: Demand::new(options.budget > 0.0), turn, paces }
+        let (turn, paces, behind) = Default::default();
+        Self { options, demand: Demand::new(options.budget > 0.0), turn, paces, behind }
+    }
+
+    /// How much longer queries should wait for it. All have one deadline, so a refresh that is stuck holds up only the first.
+    pub fn patience_for(&self, projection: &Projection, snapshot: &Snapshot) -> Duration {
+        let (rows, mut behind) = (projection.stored.rows(), self.behind.lock());
+        if NEARLY_CURRENT * pending_rows(projection, snapshot) > rows {
+            return Duration::ZERO;
+        }
+        behind.retain(|name, _| snapshot.projections.contains_key(name));
+        let news = (projection.refreshed, Instant::now());
+        let seen = behind.entry(projection.name.clone()).or_insert(news);
+        if seen.0 < news.0 {
+            *seen = news;
+        }
+        let worth = Duration::from_secs_f64(rows as f64 / ROWS_WORTH_WAITING_A_SECOND);
+        worth.min(LONGEST_WAIT).saturating_sub(seen.1.elapsed())
     }
 }
 
@@ -128,13 +146,14 @@ impl Coordinator {
             provenance: Default::default(),
             new_files_only: false,
             files_seen: None,
-            keys_checked_at: None,
             refreshes: Vec::new(),
         };
+        self.let_projections_catch_up(&table.name).await;
         let mut carried = Carried::default();
         let known = self.catalog.known();
-        let of_table = known.projections_of(&table.name).into_iter().map(|name| &known.projections[&name]);
-        if let Some(rows) = of_table.filter(|it| !it.definition.is_dealt()).map(|it| it.stored.rows()).max() {
+        let rows =
+            known.projections_of(&table.name).into_iter().map(|name| known.projections[&name].stored.rows());
+        if let Some(rows) = rows.max() {
             let (least, most) = CARRIED_WITHIN_SECONDS;
             let usual = Duration::from_secs((rows / ROWS_WORTH_A_SECOND).clamp(least, most));
             let pace = self.projections.paces.lock().get(&table.name).copied();
@@ -173,6 +192,18 @@ impl Coordinator {
             }
         }
         carried
+    }
+
+    /// The queries that are waiting for them could not read them with another load in.
+    async fn let_projections_catch_up(&self, table: &str) {
+        let is_awaited = |now: Arc<Snapshot>| {
+            let mut projections = now.projections_of(table).into_iter().map(|name| &now.projections[&name]);
+            projections.any(|it| !it.is_current() && !self.projections.patience_for(it, &now).is_zero())
+        };
+        let began = Instant::now();
+        while is_awaited(self.catalog.known()) && began.elapsed() < LONGEST_WAIT {
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     async fn carry<'a>(
@@ -222,7 +253,7 @@ impl Coordinator {
             drop(steps);
             now = self.catalog.latest().await?;
             let then = now.after(load);
-            if outcome.as_ref().is_err_and(|error| error.is_transient() && error.code != Code::NoRoom) {
+            if outcome.as_ref().is_err_and(|error| error.is_transient() && error.code != NO_ROOM) {
                 sleep(LOOK_EVERY).await;
             } else if carried.refreshes.iter().all(|refresh| refresh.check(&then).is_ok()) {
                 return outcome;
@@ -272,13 +303,12 @@ impl Coordinator {
                 }
                 match self.take_step(&projection.name, (STEP_ROWS * workers) >> *failed).await {
                     Ok(()) => *failed = failed.saturating_sub(1),
-                    Err(error) if error.code == Code::Conflict => {}
+                    Err(error) if error.code == "conflict" => {}
                     Err(error) => {
                         tracing::warn!(projection.name, %error, "a refresh will be tried again");
                         *failed = (*failed + 1).min(MOST_HALVINGS);
                         let backoff = LOOK_EVERY * 2_u32.pow(*failed);
-                        *next =
-                            Instant::now() + if error.code == Code::NoRoom { WAIT_FOR_ROOM } else { backoff };
+                        *next = Instant::now() + if error.code == NO_ROOM { WAIT_FOR_ROOM } else { backoff };
                     }
                 }
             }

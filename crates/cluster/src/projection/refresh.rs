@@ -37,7 +37,7 @@ fn pending(projection: &Projection, source: usize, snapshot: &Snapshot) -> Segme
 }
 
 fn rows(segments: &Segments) -> u64 {
-    segments.iter().map(|stored| stored.live_rows()).sum()
+    segments.iter().map(|stored| stored.info.rows).sum()
 }
 
 impl Coordinator {
@@ -113,8 +113,8 @@ impl<'a> Step<'a> {
         let (all, mut taken) = (rows(&new[0]), 0);
         let even_share = all.div_ceil(all.div_ceil(most_rows.max(1)).max(1));
         let is_due = |stored: &&Arc<Stored>| {
-            taken += stored.live_rows();
-            taken - stored.live_rows() < even_share
+            taken += stored.info.rows;
+            taken - stored.info.rows < even_share
         };
         new[0] = new[0].iter().take_while(is_due).cloned().collect();
         Ok(Self { definition, stored, snapshot, sources, new })
@@ -154,7 +154,7 @@ impl<'a> Step<'a> {
     /// Gives the projection's segments that have a row whose partner is among the new ones.
     fn gaining_segments(&self, join: usize) -> Result<Option<ExactPlan>> {
         let (source, stored_keys) = (join + 1, self.definition.key_columns(join));
-        let has_keys = |it: &&Arc<Stored>| it.info.columns.of(stored_keys.start).nulls < it.info.stored_rows;
+        let has_keys = |it: &&Arc<Stored>| it.info.columns.of(stored_keys.start).nulls < it.info.rows;
         let waiting = self.stored.segments.iter().filter(has_keys);
         let waiting: Segments =
             waiting.take_while(|_| !self.new[source].is_empty()).map(with_room_for_id).collect();
@@ -261,7 +261,6 @@ fn part(table: &Table, name: &str, segments: &Segments) -> Table {
 /// A scan fills a column beyond a segment's own with the segment's id.
 fn with_room_for_id(stored: &Arc<Stored>) -> Arc<Stored> {
     let mut stored = Stored::clone(stored);
-    stored.info.columns =
-        stored.info.columns.with_stats(stored.info.columns.each().chain([Default::default()]));
+    stored.info.columns = stored.info.columns.each().chain([Default::default()]).collect();
     stored.into()
 }

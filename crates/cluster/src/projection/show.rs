@@ -9,48 +9,27 @@ use itertools::Itertools;
 
 use super::demand::Report;
 use super::refresh::pending_rows;
-use crate::stored::{LaidOut, SideFileReport};
 
-const JOIN_REASON: &str = "its partner is too large for every worker";
-
-/// Those whose sources the snapshot's viewer may all read, and then the joins that lie in side files.
-pub(crate) fn show(snapshot: &Snapshot, demand: &Report, side_files: &SideFileReport) -> Result<RecordBatch> {
-    let joins = &side_files.joins;
-    let size = |it: &Projection| size_of_projection(it, snapshot, side_files);
+/// Those whose sources the snapshot's viewer may all read.
+pub(crate) fn show(snapshot: &Snapshot, demand: &Report) -> Result<RecordBatch> {
     let is_seen = |it: &&Arc<Projection>| it.definition.sources().all(|table| snapshot.may_read(table));
     let seen = || snapshot.projections.values().filter(is_seen);
-    let texts = |of: &dyn Fn(&Projection) -> String, of_join: fn(&LaidOut) -> String| -> ArrayRef {
-        Arc::new(StringViewArray::from_iter_values(seen().map(|it| of(it)).chain(joins.iter().map(of_join))))
+    let texts = |of: &dyn Fn(&Projection) -> String| -> ArrayRef {
+        Arc::new(StringViewArray::from_iter_values(seen().map(|it| of(it))))
     };
-    let numbers = |of: &dyn Fn(&Projection) -> u64, of_join: fn(&LaidOut) -> u64| -> ArrayRef {
-        let all = seen().map(|it| of(it)).chain(joins.iter().map(of_join));
-        Arc::new(Int64Array::from_iter_values(all.map(|number| number as i64)))
+    let numbers = |of: &dyn Fn(&Projection) -> u64| -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(seen().map(|it| of(it) as i64)))
     };
     let columns = [
-        ("name", texts(&|it| it.name.clone(), |it| it.name.clone())),
-        ("state", texts(&|it| state(it, snapshot), |it| format!("laid out: {}%", (100.0 * it.share) as u32))),
-        ("rows", numbers(&|it| size(it).0, |it| it.rows)),
-        ("bytes", numbers(&|it| size(it).1, |it| it.bytes)),
-        ("reads", numbers(&|it| demand.reads.get(&it.name).copied().unwrap_or(0), |it| it.reads)),
-        (
-            "reason",
-            texts(&|it| it.reason.clone().unwrap_or("an admin created it".into()), |_| JOIN_REASON.into()),
-        ),
-        ("definition", texts(&|it| ballpark_plan::spelled(&it.definition), |it| it.definition.clone())),
+        ("name", texts(&|it| it.name.clone())),
+        ("state", texts(&|it| state(it, snapshot))),
+        ("rows", numbers(&|it| it.stored.rows())),
+        ("bytes", numbers(&|it| it.stored.bytes())),
+        ("reads", numbers(&|it| demand.reads.get(&it.name).copied().unwrap_or(0))),
+        ("reason", texts(&|it| it.reason.clone().unwrap_or("an admin created it".into()))),
+        ("definition", texts(&|it| ballpark_plan::spelled(&it.definition))),
     ];
     Ok(RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))?)
-}
-
-/// Its rows, and the bytes of one copy.
-pub(super) fn size_of_projection(
-    projection: &Projection,
-    snapshot: &Snapshot,
-    side_files: &SideFileReport,
-) -> (u64, u64) {
-    match &snapshot.tables[&projection.definition.table] {
-        table if projection.definition.is_dealt() => (table.rows(), side_files.dealt_bytes(table)),
-        _ => (projection.stored.rows(), projection.stored.bytes()),
-    }
 }
 
 fn state(projection: &Projection, snapshot: &Snapshot) -> String {

@@ -6,19 +6,16 @@ use ballpark_estimate::Width;
 use ballpark_execute::Counts;
 use ballpark_execute::shuffle::Routing;
 use ballpark_plan::{ExactPlan, OnlinePlan};
-use ballpark_shuffle::protocol::Traffic;
-use ballpark_shuffle::ripple::Owners;
 use ballpark_sql::Input;
 
 use super::run::Ending;
 use crate::task::Effort;
+use crate::task::shuffle::{Owners, Traffic};
 
 #[derive(Default)]
 pub(super) struct Analysis {
     details: Vec<String>,
     shuffle: Vec<String>,
-    /// A view keeps some rows from the reader, and their cost would tell how many.
-    hides_rows: bool,
     rounds: u32,
     effort: Effort,
     gathering: Duration,
@@ -31,9 +28,8 @@ pub(super) struct Analysis {
 impl Analysis {
     pub fn exact_only(&mut self, plan: &ExactPlan) {
         self.details.push(format!("no estimates, because {}", plan.reason));
-        self.hides_rows = plan.hides_rows();
         for (input, segments) in plan.inputs.iter().zip(&plan.segments).filter(|_| !plan.hides_rows()) {
-            let rows: u64 = segments.iter().map(|stored| stored.live_rows()).sum();
+            let rows: u64 = segments.iter().map(|stored| stored.info.rows).sum();
             self.details.push(format!("{}: {rows} rows in {} segments", input.alias, segments.len()));
         }
     }
@@ -54,9 +50,9 @@ impl Analysis {
     }
 
     pub fn gathered(&mut self, plan: &OnlinePlan, lookup: usize, effort: Effort) {
-        let alias = &plan.worker_plan.inputs[plan.worker_plan.lookups[lookup].rows.driver()].alias;
+        let alias = &plan.recipe.inputs[plan.recipe.lookups[lookup].rows.driver()].alias;
         self.gathering += effort.cpu;
-        let what = if plan.worker_plan.lookups[lookup].is_of_outliers { "the outliers of " } else { "" };
+        let what = if plan.recipe.lookups[lookup].is_of_outliers { "the outliers of " } else { "" };
         self.details.push(format!("gathering {what}{alias}: {}", describe(effort)));
     }
 
@@ -106,9 +102,9 @@ impl Analysis {
     pub fn inputs(&mut self, plan: &OnlinePlan, read: &[u64], counts: &[Counts]) {
         self.details.push(format!("{} rounds: {}", self.rounds, describe(self.effort)));
         self.details.append(&mut self.shuffle);
-        for (index, input) in plan.worker_plan.inputs.iter().enumerate() {
+        for (index, input) in plan.recipe.inputs.iter().enumerate() {
             let segments = plan.segments[index].len();
-            if plan.absorbed.iter().any(|&(partner, _)| partner == index) {
+            if segments == 0 && !plan.projections.is_empty() {
                 continue;
             }
             let mut line = format!("{}: {} rows read from {segments} segments", input.alias, read[index]);
@@ -123,9 +119,8 @@ impl Analysis {
         );
     }
 
-    pub fn lines(&self, costs: Vec<String>, ending: &Ending, elapsed: Duration) -> Vec<String> {
+    pub fn lines(&self, ending: &Ending, elapsed: Duration) -> Vec<String> {
         let mut lines = self.details.clone();
-        lines.extend(costs.into_iter().filter(|_| !self.hides_rows));
         lines.extend(self.usable.map(|(after, rows)| format!("usable after {after:.1?} and {rows} rows")));
         lines.push(match ending {
             Ending::Exact(rows) => format!("exact after {elapsed:.1?}, with {} rows", rows.num_rows()),
@@ -156,8 +151,8 @@ fn explain_width(plan: &OnlinePlan, counts: &[Counts], error: Option<Width>, fra
         lines.push("  the values vary that much, so only more rows help: four times as many halve it".into());
         return lines;
     }
-    let driver = plan.worker_plan.rows.driver();
-    for (input, (Input { alias, .. }, counts)) in plan.worker_plan.inputs.iter().zip(counts).enumerate() {
+    let driver = plan.recipe.rows.driver();
+    for (input, (Input { alias, .. }, counts)) in plan.recipe.inputs.iter().zip(counts).enumerate() {
         if counts.unit_rows > 1.0 {
             let advice = "sharding it by a unique column would make that 1";
             lines.push(format!("  up to {} rows of {alias} are drawn together; {advice}", counts.unit_rows));

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Peers, Request, Router};
 use futures::FutureExt;
 use futures::future::{join_all, ready, select_ok};
@@ -136,7 +136,7 @@ pub(crate) fn worker_routes(router: Router, peers: &Peers) -> Router {
 }
 
 pub(super) fn unknown_query(query_id: &str) -> Error {
-    Error::user(Code::UnknownQuery, format!("you have no running query {query_id}"))
+    Error::user("unknown_query", format!("you have no running query {query_id}"))
 }
 
 impl Coordinator {
@@ -153,7 +153,7 @@ impl Coordinator {
         let others = self.others().into_iter().map(|to| Relay { to, cancel: cancel.clone() }).collect_vec();
         let answers = join_all(others.iter().map(|other| self.deliver(other))).await;
         let too_late = |code, why| {
-            tracing::info!(query_id, %code, "too late to cancel");
+            tracing::info!(query_id, code, "too late to cancel");
             Err(Error::user(code, format!("it is too late to cancel {query_id}: {why}")))
         };
         match answers.iter().flatten().copied().fold(here, Ord::max) {
@@ -161,11 +161,11 @@ impl Coordinator {
             CancelOutcome::Cancelled => return Ok(()),
             CancelOutcome::Committing => {
                 return too_late(
-                    Code::Committing,
+                    "committing",
                     "its change is being committed; ask again to see whether that succeeds",
                 );
             }
-            CancelOutcome::Committed => return too_late(Code::Committed, "its change was committed"),
+            CancelOutcome::Committed => return too_late("committed", "its change was committed"),
         }
         if !answers.contains(&None) {
             return Err(unknown_query(query_id));
@@ -174,7 +174,7 @@ impl Coordinator {
         self.queries.undelivered.add(unanswered.map(|(other, _)| (other, Instant::now())));
         let message =
             format!("{query_id} may be on a coordinator that does not answer; it is told when it does");
-        Err(Error::transient(Code::Unreachable, message))
+        Err(Error::transient("unreachable", message))
     }
 
     /// The caller's queries, or everyone's for an admin, on the coordinators that answer. Oldest first.

@@ -16,7 +16,7 @@ pub(super) const GUESSED_COST: f64 = 10e-9;
 const SCAN_COST: f64 = 30e-9;
 /// Seconds for each byte of a reply: to make its groups, send them and merge them.
 const REPLY_COST: f64 = 10e-9;
-/// A task should be worth so many times its reply, as far as its length allows.
+/// A task should be worth so many times its reply, as far as [`LONGEST_TASK`] allows.
 const WORK_FOR_A_REPLY: f64 = 8.0;
 /// What is left of a row's cost in a plain scan, which has no outliers to seek and no moments to keep.
 const CENSUS_SHARE: f64 = 0.3;
@@ -25,6 +25,8 @@ const GUESSED_FOCUS: f64 = 0.3;
 
 /// Finding a pair of slices in every segment, and tallying its groups, costs as much as reading this many rows.
 const PAIR_ROWS: f64 = 64e3;
+/// A query begins again only if that leaves no more than this share of its cost.
+const WORTH_BEGINNING_AGAIN: f64 = 0.85;
 
 /// What the cluster has for one round.
 #[derive(Clone, Copy)]
@@ -94,16 +96,14 @@ impl Costs {
     }
 
     /// What a task should take. Each builds and ships a table of its own, so where groups are many, tasks should be few.
-    /// They may be longer if nobody is waiting for the next estimate.
-    pub fn of_a_task(&self, is_awaited: bool) -> Duration {
+    pub fn of_a_task(&self) -> Duration {
         Duration::from_secs_f64(WORK_FOR_A_REPLY * REPLY_COST * self.reply_bytes as f64)
-            .clamp(TASK_COST, if is_awaited { LONGEST_TASK } else { LONGEST_ROUND })
+            .clamp(TASK_COST, LONGEST_TASK)
     }
 
     /// Of every row, in large slices.
     pub fn of_a_scan(&self, sampling: Sampling) -> Duration {
-        let dearer =
-            self.overhead(sampling, sampling.run) / self.overhead(sampling.census(self.driver_rows), 1);
+        let dearer = self.overhead(sampling) / self.overhead(sampling.census(self.driver_rows));
         Duration::from_secs_f64((self.of_a_row() / dearer).min(SCAN_COST) * self.sampled_rows as f64)
     }
 
@@ -118,37 +118,45 @@ impl Costs {
     pub fn learn(&mut self, sampling: Sampling, (from, to): (&Extent, &Extent), spent: Spent) {
         let [even, focused] = pairs_between(from, to);
         let rows = self.sampled_rows as f64 * (even + focused) / f64::from(sampling.pairs());
-        // Within the first runs a row costs more than it will later, and a reply has yet to meet most groups.
-        let stride = sampling.stride(to.furthest().saturating_sub(1)).len() as u32;
-        let cheaper = self.cheaper((sampling, stride.min(sampling.run)), sampling);
-        let growth = (sampling.run / to.furthest().max(1)).max(1);
         let rate = Rate {
-            seconds_per_row: cheaper * spent.cpu.as_secs_f64() / rows,
+            seconds_per_row: spent.cpu.as_secs_f64() / rows,
             reply_bytes_per_pair: spent.reply_bytes as f64 / (even + focused),
         };
         *if focused > 0.0 { self.focused.insert(rate) } else { &mut self.even } = rate;
         self.waited = spent.waited;
-        self.reply_bytes = self.reply_bytes.max(u64::from(growth) * spent.reply_bytes / spent.tasks.max(1));
+        self.reply_bytes = self.reply_bytes.max(spent.reply_bytes / spent.tasks.max(1));
     }
 
-    /// Carries what is known over to a plain scan.
-    pub fn begin_census(&mut self, from: Sampling, census: Sampling) {
-        let cheaper = self.cheaper((from, from.run), census) * CENSUS_SHARE;
+    /// The larger slices with which it would cost least to get to `wanted`, from the start, unless carrying on from
+    /// `done` is about as cheap.
+    pub fn cheapest(&self, sampling: Sampling, (done, wanted): (&Extent, &Extent)) -> Option<Sampling> {
+        let rows = |sampling: Sampling, from: &Extent, to: &Extent| {
+            let ([even, focused], pair) = (pairs_between(from, to), sampling.pair_rows(self.driver_rows));
+            even * (pair + PAIR_ROWS) + focused * (GUESSED_FOCUS * pair + PAIR_ROWS)
+        };
+        let afresh = |times: u32| {
+            let coarser = Sampling { grain: sampling.grain / times, ..sampling };
+            let [again, wanted] = [done, wanted].map(|extent| extent.coarser(times));
+            (coarser, rows(coarser, &Extent::default(), &again) + rows(coarser, &again, &wanted))
+        };
+        let most = sampling.grain / sampling.coarse(self.driver_rows).grain;
+        let choices = (1..=most.checked_ilog2()?).map(|halvings| afresh(1 << halvings));
+        let (best, least) = choices.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        (least <= WORTH_BEGINNING_AGAIN * rows(sampling, done, wanted)).then_some(best)
+    }
+
+    /// Carries what is known over to larger slices. It counts on little gain, lest the next round be far too long.
+    pub fn regrain(&mut self, from: Sampling, to: Sampling) {
+        let cheaper = (self.overhead(to) / self.overhead(from)).max(0.5);
         for rate in self.focused.iter_mut().chain([&mut self.even]) {
-            rate.seconds_per_row *= cheaper;
-            rate.reply_bytes_per_pair *= f64::from(from.grain) / f64::from(census.grain);
+            rate.seconds_per_row *= if to.is_census { cheaper * CENSUS_SHARE } else { cheaper };
+            rate.reply_bytes_per_pair *= f64::from(from.grain) / f64::from(to.grain);
         }
     }
 
-    /// What is left of a row's cost in strides of so many pairs, once it is read in the whole runs of `to`. It counts on
-    /// little gain, lest the next round be far too long.
-    fn cheaper(&self, (from, pairs): (Sampling, u32), to: Sampling) -> f64 {
-        (self.overhead(to, to.run) / self.overhead(from, pairs)).max(0.5)
-    }
-
-    /// How many times more a row costs in strides of so many pairs than in endless ones.
-    fn overhead(&self, sampling: Sampling, pairs: u32) -> f64 {
-        1.0 + PAIR_ROWS / (f64::from(pairs) * sampling.pair_rows(self.driver_rows))
+    /// How many times more a row costs in these slices than in endless ones.
+    fn overhead(&self, sampling: Sampling) -> f64 {
+        1.0 + PAIR_ROWS / sampling.pair_rows(self.driver_rows)
     }
 
     fn rate(&self, is_focused: bool) -> Rate {

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Peers, Request, Router};
 use futures::future::{ready, select_ok};
 use hmac::{Hmac, Mac};
@@ -158,7 +158,7 @@ async fn pass_on(peers: &Peers, other: &str, key: &Interrupt, held_until: Instan
         let asked = Instant::now();
         let found = call_once_it_answers(peers, other, &FindExchange(key.clone())).await?;
         let (number, age) =
-            found.ok_or_else(|| Error::user(Code::UnknownConnection, "it is another's, or closed"))?;
+            found.ok_or_else(|| Error::user("unknown_connection", "it is another's, or closed"))?;
         if age >= held_until.elapsed() {
             return call_once_it_answers(peers, other, &EndExchange(key.clone(), number)).await.map(drop);
         }
@@ -172,7 +172,7 @@ async fn pass_on(peers: &Peers, other: &str, key: &Interrupt, held_until: Instan
 async fn call_once_it_answers<R: Request>(peers: &Peers, other: &str, request: &R) -> Result<R::Reply> {
     loop {
         match peers.call(other, request).await {
-            Err(error) if error.code == Code::Unreachable => {
+            Err(error) if error.code == "unreachable" => {
                 sleep(ASK_AGAIN_AFTER).await;
                 until(|| !peers.is_silent(other)).await;
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ballpark_catalog::Setting;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_scheduler::fairness::Share;
 use ballpark_scheduler::pool::Priority;
 
@@ -40,7 +40,7 @@ impl Coordinator {
         };
         tokio::select! {
             done = while_in_reach => done,
-            () = cancellation.cancelled() => Err(Error::user(Code::Cancelled, "the query was cancelled")),
+            () = cancellation.cancelled() => Err(Error::user("cancelled", "the query was cancelled")),
             error = overdue(timeout.map(Duration::from_secs_f64), age) => Err(error),
         }
     }

@@ -80,7 +80,7 @@ impl Coordinator {
             rows_read,
             bytes_moved,
         } = &self.queries.metrics;
-        let scheduler = &self.queries.dispatcher.scheduler;
+        let crew = &self.queries.dispatcher.crew;
         registry.register(
             "time_to_usable_seconds",
             "Until the largest groups are within 1%",
@@ -94,9 +94,9 @@ impl Coordinator {
             ("rounds_read_ahead", "Small rounds that were read with the one before", rounds_read_ahead),
             ("rows_read", "Rows read by queries that have ended", rows_read),
             ("query_bytes_moved", "Bytes sent between nodes by queries that have ended", bytes_moved),
-            ("tasks", "Tasks sent", &scheduler.tasks),
-            ("tasks_hedged", "Tasks sent because another was late", &scheduler.hedges),
-            ("tasks_failed", "Tasks that failed and were tried again", &scheduler.failures),
+            ("tasks", "Tasks sent", &crew.tasks),
+            ("tasks_hedged", "Tasks sent because another was late", &crew.hedges),
+            ("tasks_failed", "Tasks that failed and were tried again", &crew.failures),
         ] {
             registry.register(name, help, counter.clone());
         }

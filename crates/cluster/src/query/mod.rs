@@ -11,7 +11,6 @@ mod cancel;
 mod costs;
 mod interrupts;
 mod local;
-mod merge;
 mod metrics;
 mod nested;
 mod nonces;
@@ -19,20 +18,17 @@ mod online;
 mod pacing;
 mod pilot;
 mod planner;
-mod profile;
 mod projections;
 mod publisher;
 mod reach;
 mod registry;
-mod repeated_keys;
 mod resume;
+mod ripple;
 mod rounds;
 mod route;
 mod run;
 mod sharing;
-mod shuffle;
 mod snapshots;
-mod stand_ins;
 mod statement;
 mod steer;
 mod throttle;
@@ -46,12 +42,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Setting, Snapshot};
-use ballpark_error::{Code, Error, Result};
-use ballpark_plan::{Avoided, Statement};
+use ballpark_error::{Error, Result};
+use ballpark_plan::Statement;
 use ballpark_scheduler::fairness::Share;
 use ballpark_scheduler::pool::Priority;
-use ballpark_scheduler::scatter::Scheduler;
-use ballpark_shuffle::ripple::Ended;
+use ballpark_scheduler::scatter::Crew;
 use ballpark_transport::Peers;
 use futures::FutureExt;
 use futures::future::Either;
@@ -59,17 +54,16 @@ use futures::stream::BoxStream;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use self::admission::{Admission, Applicant, Ticket};
+use self::admission::{Admission, Ticket};
 use self::cancel::Undelivered;
 pub(crate) use self::cancel::{coordinator_routes, worker_routes};
 pub use self::interrupts::{Interrupt, Interruptible};
 use self::metrics::Metrics;
 use self::planner::Planner;
-pub use self::profile::Profile;
 use self::publisher::Publisher;
 use self::registry::{Admitted, Registry};
-use self::repeated_keys::RepeatedKeys;
 use self::resume::Bookmark;
+use self::ripple::Ended;
 use self::run::Run;
 pub(crate) use self::run::until;
 use self::sharing::SharedScans;
@@ -90,7 +84,6 @@ pub(crate) struct Queries {
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
     throttle: throttle::Throttle,
-    stand_ins: stand_ins::StandIns,
     undelivered: Undelivered,
     unread: Arc<unread::Ledger>,
     nonces: Arc<nonces::Nonces>,
@@ -98,17 +91,10 @@ pub(crate) struct Queries {
     metrics: Metrics,
     ended_shuffles: Ended,
     scans: SharedScans,
-    repeated_keys: RepeatedKeys,
-    layout: projection::LayoutOptions,
 }
 
 impl Queries {
-    pub fn new(
-        peers: &Peers,
-        memory: Option<usize>,
-        share_reads: Option<bool>,
-        layout: projection::LayoutOptions,
-    ) -> Self {
+    pub fn new(peers: &Peers, memory: Option<usize>, share_reads: Option<bool>) -> Self {
         // Half the cores, so that merging can never starve the threads that answer clients.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
         Self {
@@ -116,13 +102,12 @@ impl Queries {
             planner: Planner::new(threads),
             dispatcher: Dispatcher::new(
                 peers,
-                Scheduler::with_reserve(),
+                Crew::with_reserve(),
                 threads,
                 memory.map_or_else(Memory::of_this_machine, Memory::new),
             ),
             registry: Arc::default(),
             throttle: throttle::Throttle::new(),
-            stand_ins: stand_ins::StandIns::default(),
             undelivered: Undelivered::default(),
             unread: Arc::default(),
             nonces: Arc::default(),
@@ -130,18 +115,12 @@ impl Queries {
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
             scans: SharedScans::new(share_reads),
-            repeated_keys: RepeatedKeys::default(),
-            layout,
         }
-    }
-
-    fn avoided_by(&self, request: &QueryRequest) -> Avoided {
-        request.avoided(self.repeated_keys.known(), self.layout)
     }
 
     /// Whether a worker has lately been far slower than the others.
     pub fn is_shunned(&self, worker: &str) -> bool {
-        self.dispatcher.scheduler.is_shunned(&worker.into())
+        self.dispatcher.crew.is_shunned(&worker.into())
     }
 
     /// The oldest snapshot that a running query reads. Upkeep spares its files.
@@ -151,28 +130,22 @@ impl Queries {
 }
 
 impl Coordinator {
-    async fn admit_query(
-        &self,
-        request: &QueryRequest,
-        caller: &Caller,
-        resumed: Option<&Bookmark>,
-    ) -> Result<(Ticket, Admitted)> {
+    fn admit_query(&self, caller: &Caller, resumed: Option<&Bookmark>) -> Result<(Ticket, Admitted)> {
         let Queries { admission, registry, metrics, .. } = &self.queries;
         let most = caller
             .setting(&self.catalog.known().access, Setting::MaxQueries)
             .map_or(usize::MAX, |most| most as usize);
-        let user = Share::new(&caller.name, 0).user();
-        let admit = async {
-            let ticket = match resumed {
-                Some(_) => admission.readmit(user),
-                None => {
-                    let applicant = Applicant { user, is_waiting: registry.keeps_waiting(&caller.name) };
-                    admission.admit(applicant, &request.sql, request.may_leave).await?
-                }
+        let admit = || {
+            let admitted = registry.admit(&caller.name, most, resumed.map(|it| it.query_id.as_str()))?;
+            // An overload is not the doing of a user who is waiting for nothing else.
+            let ticket = if resumed.is_some() || admitted.rivals == 0 {
+                admission.readmit()
+            } else {
+                admission.admit()?
             };
-            Ok((ticket, registry.admit(&caller.name, most, resumed.map(|it| it.query_id.as_str()))?))
+            Ok((ticket, admitted))
         };
-        admit.await.inspect_err(|_| metrics.refused())
+        admit().inspect_err(|_| metrics.refused())
     }
 
     /// For an answer that is about to be made. It fails if the caller has left too many unread.
@@ -187,39 +160,27 @@ impl Coordinator {
 
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
-        let request = QueryRequest::new(sql);
-        let (_ticket, admitted) = self.admit_query(&request, caller, None).await?;
+        let (_ticket, admitted) = self.admit_query(caller, None)?;
         let snapshot = self.snapshot_for(caller, false).await?;
-        let plan = self.planning(&request, caller.sight_of(&snapshot, &snapshot), SystemTime::now(), caller);
+        let plan = self.planning(
+            &QueryRequest::new(sql),
+            caller.sight_of(&snapshot, &snapshot),
+            SystemTime::now(),
+            caller,
+        );
         let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, admitted.rivals));
-        self.plan_in_time(plan.await, self.queries.planner.room_for(sql), urgent, admitted.into(), caller)
-            .await
-    }
-
-    /// Works something out about a statement, under the grants and the limits that its plan would have.
-    pub async fn inspect<T: Send + 'static>(
-        &self,
-        sql: &str,
-        caller: &Caller,
-        inspect: fn(&str, &Snapshot) -> Result<T>,
-    ) -> Result<T> {
-        let (_ticket, admitted) = self.admit_query(&QueryRequest::new(sql), caller, None).await?;
-        let snapshot = self.snapshot_for(caller, false).await?;
-        let (text, snapshot) = (sql.to_owned(), caller.sight_of(&snapshot, &snapshot));
-        let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, admitted.rivals));
-        let room = self.queries.planner.room_for(sql);
-        self.plan_in_time(move || inspect(&text, &snapshot), room, urgent, admitted.into(), caller).await
+        self.plan_in_time(plan, self.queries.planner.room_for(sql), urgent, admitted.into(), caller).await
     }
 
     /// A plan that nobody waits for stops at its next step. Until then its user is still running a query.
-    async fn plan_in_time<T: Send + 'static>(
+    async fn plan_in_time(
         &self,
-        plan: impl FnOnce() -> Result<T> + Send + 'static,
+        plan: impl FnOnce() -> Result<Statement> + Send + 'static,
         room: impl Future<Output = impl Send + 'static>,
         urgent: Priority,
         admitted: Arc<Admitted>,
         caller: &Caller,
-    ) -> Result<T> {
+    ) -> Result<Statement> {
         let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
         let planning = async {
             let room = room.await;
@@ -253,7 +214,7 @@ impl Coordinator {
         let open = |token: &String| Bookmark::open(token, &self.catalog.secret(), &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
         let unread = self.unread(caller)?;
-        let (ticket, admitted) = self.admit_query(&request, caller, resumed.as_ref()).await?;
+        let (ticket, admitted) = self.admit_query(caller, resumed.as_ref())?;
         let _arriving = self.queries.planner.arrive();
 
         let (snapshot, bookmark) = match resumed {
@@ -281,9 +242,8 @@ impl Coordinator {
             query = &mut planning => (query?, None),
             Some(outline) = self.outline(&request, &snapshot, bookmark.asked, caller), if request.may_leave => (outline, Some(planning)),
         };
-        let steering = steer::Steering::of(&query);
-        steering.turn(request.focus.clone())?;
-        request.check_columns(&query.schema(), &query.estimated_columns())?;
+        let helm = steer::Helm::of(&query);
+        helm.turn(request.focus.clone())?;
 
         let span = tracing::info_span!("query", query_id = bookmark.query_id);
         span.in_scope(|| {
@@ -291,7 +251,7 @@ impl Coordinator {
         });
         let (publisher, feed) =
             Publisher::new(bookmark, self.catalog.secret(), &query, &request, ticket, unread, began);
-        let interest = steering.interest.clone();
+        let interest = helm.interest.clone();
         let mut run = Run {
             coordinator: self.clone(),
             request,
@@ -301,7 +261,6 @@ impl Coordinator {
             interest,
             replanned: None,
             outer: None,
-            wishing: Default::default(),
             caller: caller.clone(),
         };
         let query = match planning {
@@ -315,7 +274,7 @@ impl Coordinator {
             }
         };
 
-        admitted.list(run.publisher.owner(), &run.request.sql, &feed, steering);
+        admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         let task = tokio::spawn(run.finish(query, timeout, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((admitted, AbortOnDropHandle::new(task))))
     }
@@ -334,10 +293,10 @@ impl Coordinator {
         let (id, is_resumed) = (request.load_id.clone(), request.resume.is_some());
         let cancellation = request.cancellation.clone().unwrap_or_default();
         async move {
-            let statement = self.plan_in_time(plan.await, room, urgent, admitted, &caller).await?;
+            let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
             if is_resumed && statement::is_change(&statement) {
                 return Err(Error::user(
-                    Code::BadRequest,
+                    "bad_request",
                     "a change cannot be resumed; look whether it took effect",
                 ));
             }
@@ -352,25 +311,17 @@ impl Coordinator {
         snapshot: Arc<Snapshot>,
         now: SystemTime,
         caller: &Caller,
-    ) -> impl Future<Output = impl FnOnce() -> Result<Statement> + use<>> + use<> {
-        let (avoided, sql, caller) = (self.queries.avoided_by(request), request.sql.clone(), caller.clone());
+    ) -> impl FnOnce() -> Result<Statement> + use<> {
+        let (avoided, sql, caller) = (request.avoided(), request.sql.clone(), caller.clone());
         let demand = access::lists_projections(&sql).then(|| self.projections.demand.of_all());
         let snapshot = if request.uses(Technique::Projections) {
             snapshot
         } else {
             snapshot.without_projections().into()
         };
-        let peers = self.peers.clone();
-        async move {
-            let side_files = if demand.is_some() {
-                crate::stored::laid_out(&peers, &snapshot).await
-            } else {
-                Default::default()
-            };
-            move || match demand {
-                Some(demand) => projection::show(&snapshot, &demand, &side_files).map(Statement::Listing),
-                None => access::plan(&caller, &avoided, &sql, &snapshot, now),
-            }
+        move || match demand {
+            Some(demand) => projection::show(&snapshot, &demand).map(Statement::Listing),
+            None => access::plan(&caller, &avoided, &sql, &snapshot, now),
         }
     }
 
@@ -386,10 +337,8 @@ impl Coordinator {
         if request.sql.len() > MOST_OUTLINED_BYTES {
             return None;
         }
-        let outline = self
-            .queries
-            .planner
-            .outline(self.planning(request, snapshot.emptied().into(), now, caller).await);
+        let outline =
+            self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), now, caller));
         let reading = match outline.await.ok()? {
             Statement::Online(plan) => Reading::Online(Arc::new(plan)),
             Statement::Nested(plan) if request.focus.is_none() => Reading::Nested(Arc::new(plan)),

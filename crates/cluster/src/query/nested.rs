@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
 use ballpark_exact::checked_rows;
 use ballpark_execute::Contender;
@@ -24,7 +24,7 @@ use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use super::admission::Ticket;
+use super::admission::Admission;
 use super::analysis::Analysis;
 use super::online::USABLE;
 use super::publisher::{Feed, Publisher, Round};
@@ -79,11 +79,12 @@ impl Run {
         reading: Reading,
         reports: &mpsc::UnboundedSender<Report>,
     ) -> (Self, Feed) {
-        let request = QueryRequest { max_rows: 0, columns: Vec::new(), ..self.request.clone() };
+        let request = QueryRequest { max_rows: 0, ..self.request.clone() };
         // The query as a whole has been admitted.
-        let (bookmark, ticket) = (self.publisher.bookmark().of_block(block), Ticket::uncounted());
+        let (bookmark, ticket) =
+            (self.publisher.bookmark().of_block(block), Arc::<Admission>::default().readmit());
         let query = Query::Reads { reading, analyze: false };
-        let (mut publisher, feed) = Publisher::new(
+        let (publisher, feed) = Publisher::new(
             bookmark,
             self.coordinator.catalog.secret(),
             &query,
@@ -92,7 +93,6 @@ impl Run {
             super::Unread::uncounted(),
             Instant::now(),
         );
-        *publisher.profile() = self.publisher.latest().profile.clone();
         let run = Self {
             coordinator: self.coordinator.clone(),
             request,
@@ -101,7 +101,6 @@ impl Run {
             publisher,
             interest: Default::default(),
             replanned: None,
-            wishing: self.wishing.clone(),
             outer: Some(Outer { block, reports: reports.clone() }),
             caller: self.caller.clone(),
         };
@@ -117,9 +116,9 @@ impl Run {
                 answers.push(checked_rows(&self.exactly(subquery, false).await?)?);
                 self.report_read(subquery);
             }
-            let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-            let avoided = self.coordinator.queries.avoided_by(&self.request);
-            let planning = move || deferred.plan(answers, (&sql, &snapshot), &avoided);
+            let (request, snapshot) = (self.request.clone(), self.snapshot.clone());
+            let planning =
+                move || deferred.plan(answers, (&request.sql, &snapshot), &request.avoided().sources);
             plan = match self.coordinator.queries.planner.plan(self.urgent, planning).await? {
                 Statement::Online(plan) => Arc::new(plan),
                 Statement::Exact(plan) => return checked_rows(&self.exactly(&plan, false).await?),
@@ -273,11 +272,10 @@ impl<'a> Nested<'a> {
     fn fractions(&self, has_tables: bool) -> Vec<f64> {
         let mut fractions = vec![None::<f64>; self.plan.inputs.len()];
         for (block, standing) in self.plan.blocks.iter().zip(&self.blocks) {
-            let OnlinePlan { absorbed, worker_plan, .. } = &*block.plan;
+            let OnlinePlan { absorbed, recipe, .. } = &*block.plan;
             for ((alias, inputs), &fraction) in block.inputs.iter().zip(&standing.fractions) {
                 // As in a plain query, a plan before this one may have read more of a partner that is now in a projection.
-                let is_absorbed =
-                    absorbed.iter().any(|&(partner, _)| worker_plan.inputs[partner].alias == *alias);
+                let is_absorbed = absorbed.iter().any(|&(partner, _)| recipe.inputs[partner].alias == *alias);
                 inputs.iter().for_each(|&at| {
                     let shown = self.run.publisher.bookmark().fractions.get(at).filter(|_| is_absorbed);
                     let fraction = fraction.max(shown.copied().unwrap_or(0.0));
@@ -309,7 +307,7 @@ impl<'a> Nested<'a> {
         let dropped = CancellationToken::new();
         let _waiting = dropped.clone().drop_guard();
         let stop = move || match dropped.is_cancelled() {
-            true => Err(Error::transient(Code::Cancelled, "nobody waits for this estimate")),
+            true => Err(Error::transient("cancelled", "nobody waits for this estimate")),
             false => Ok(()),
         };
         let estimating = move || Ok(plan.estimate(found, tables, &asked, stop));

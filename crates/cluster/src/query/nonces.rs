@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::{join_all, ready};
 use parking_lot::Mutex;
@@ -64,6 +64,6 @@ impl Coordinator {
         }
         let message =
             "this statement may have been sent before, and taken effect; look before you run it again";
-        Err(Error::user(Code::OutcomeUnknown, message))
+        Err(Error::user("outcome_unknown", message))
     }
 }

@@ -7,28 +7,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
-use ballpark_execute::{Contender, Extent, Focus, Stop, Totals, disagreement};
+use ballpark_execute::{Contender, Extent, Stop, Totals, disagreement};
 use ballpark_finalize::{Answer, Asked};
 use ballpark_plan::{OnlinePlan, Source};
 use ballpark_scheduler::pool::Priority;
 use ballpark_scheduler::scatter::TASK_COST;
-use ballpark_shuffle::ripple::Ripple;
 use ballpark_storage::PartitionId;
 use uuid::Uuid;
 
 use super::analysis::Analysis;
 use super::costs::{Capacity, GUESSED_COST, Spent};
-use super::pacing::first_rows;
+use super::pacing::likely_need;
 use super::publisher::Round;
 use super::reach::{Reach, Sources};
 use super::resume::Grain;
-use super::rounds::{Outlook, Question, Rounds, Step};
+use super::ripple::Ripple;
+use super::rounds::{Question, Rounds, Step};
 use super::run::{Ending, Run};
 use super::steer::{Estimation, Refocus};
 use super::update::Technique;
 use super::waiting::Layouts;
-use crate::stored::Terms;
-use crate::task::{Effort, Job, Stage, StageAccumulator, Supplies};
+use crate::task::{Effort, Harvest, Job, Stage, Supplies};
 
 /// The relative half-width at which an answer is usable.
 pub(super) const USABLE: f64 = 0.01;
@@ -45,7 +44,7 @@ pub(super) struct Online<'a> {
     pub analysis: &'a mut Analysis,
     pub id: Uuid,
     pub rounds: Rounds,
-    pub accumulator: StageAccumulator,
+    pub harvest: Harvest,
     pub supplies: Arc<Supplies>,
     pub layouts: Layouts,
     /// Of the last stages that read rounds.
@@ -68,22 +67,19 @@ impl<'a> Online<'a> {
         let question = Question {
             seed: bookmark.seed,
             partitions: run.snapshot.partitions,
-            driver_rows: rows[plan.worker_plan.rows.driver()],
-            sampled_rows: plan.worker_plan.rows.aligned_inputs().into_iter().map(|input| rows[input]).sum(),
+            driver_rows: rows[plan.recipe.rows.driver()],
+            sampled_rows: plan.recipe.rows.aligned_inputs().into_iter().map(|input| rows[input]).sum(),
             target,
-            first_rows: first_rows(plan.expected, run.request.largest, target),
+            likely_need: likely_need(plan.expected, run.request.largest, target),
             max_step: run.request.max_step,
-            is_shuffled: plan.worker_plan.shuffled().is_some(),
-            waits_for_an_extreme: plan.finish.waits_for_an_extreme(&run.asked()),
-            only_scans: plan.worker_plan.lookups.is_empty()
-                && plan.worker_plan.rows.aligned_inputs().len() == 1,
+            is_shuffled: plan.recipe.shuffled().is_some(),
             has_second_pass: plan.second_pass.is_some(),
         };
-        let (grain, route) = bookmark.way_for(&plan.worker_plan);
+        let (grain, route) = bookmark.way_for(&plan.recipe);
         Ok(Self {
             id: Uuid::new_v4(),
             rounds: Rounds::new(question, grain, route),
-            accumulator: StageAccumulator::new(&run.coordinator.queries.dispatcher, &plan.worker_plan)?,
+            harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
             layouts: Layouts::default(),
             sources: Sources::new(),
@@ -100,17 +96,17 @@ impl<'a> Online<'a> {
 
     pub async fn converge(mut self) -> Result<Ending> {
         let ending = self.read_all().await?;
-        let counts = self.accumulator.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
+        let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
         self.analysis.inputs(self.plan, &self.read, &counts);
         Ok(ending)
     }
 
     async fn read_all(&mut self) -> Result<Ending> {
-        if self.rows[self.plan.worker_plan.rows.driver()] == 0 {
+        if self.rows[self.plan.recipe.rows.driver()] == 0 {
             return self.finish().await;
         }
         self.gather().await?;
-        self.ripple = self.begin_shuffle().await?;
+        self.ripple = Ripple::begin(self).await?;
 
         let (mut was_within, mut interest) = (false, None);
         loop {
@@ -125,8 +121,7 @@ impl<'a> Online<'a> {
                     self.count_round(effort).await?;
                 }
                 Step::Advance => {
-                    self.accumulator.advance(rank).await?;
-                    self.ripple.iter_mut().for_each(Ripple::advance);
+                    self.harvest.advance(rank).await?;
                     self.count_round(Effort::default()).await?;
                 }
                 Step::Estimate => {
@@ -142,17 +137,9 @@ impl<'a> Online<'a> {
                     }
                 }
                 Step::BeginAgain => {
-                    tracing::debug!(sampling = ?self.rounds.sampling, "beginning again with a plain scan");
-                    self.accumulator = StageAccumulator::new(
-                        &self.run.coordinator.queries.dispatcher,
-                        &self.plan.worker_plan,
-                    )?;
-                    self.plan
-                        .worker_plan
-                        .rows
-                        .aligned_inputs()
-                        .into_iter()
-                        .for_each(|input| self.read[input] = 0);
+                    tracing::debug!(sampling = ?self.rounds.sampling, "beginning again with larger slices");
+                    self.harvest = Harvest::new(&self.run.coordinator.queries.dispatcher, &self.plan.recipe)?;
+                    self.plan.recipe.rows.aligned_inputs().into_iter().for_each(|input| self.read[input] = 0);
                 }
                 Step::Finish => return self.finish().await,
             }
@@ -168,9 +155,10 @@ impl<'a> Online<'a> {
         self.run.consult_outer(&mut answer, &mut contenders, progress).await;
         let (error, fractions) = (answer.error, self.fractions());
         tracing::debug!(done = ?self.rounds.done, ?error, "estimated");
-        self.analysis.estimated(error, fractions[self.plan.worker_plan.rows.driver()]);
-        let is_settled = self.rounds.estimated(&self.outlook(&answer, contenders));
-        if is_settled || self.accumulator.effort().cpu > URGENT_BUDGET * self.capacity().threads as u32 {
+        self.analysis.estimated(error, fractions[self.plan.recipe.rows.driver()]);
+        let may_focus = self.run.request.uses(Technique::Focus);
+        let is_settled = self.rounds.estimated(error, if may_focus { &contenders } else { &[] });
+        if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.capacity().threads as u32 {
             self.priority = Priority::Background;
         } else if self.run.interest.lock().is_some() {
             self.priority = self.run.urgent;
@@ -180,8 +168,7 @@ impl<'a> Online<'a> {
         }
 
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
-        let grain =
-            Some(Grain::of(&self.plan.worker_plan, (self.rounds.sampling.grain, self.rounds.sampling.run)));
+        let grain = Some(Grain::of(&self.plan.recipe, self.rounds.sampling.grain));
         let round = Round { grain, route: self.rounds.route.clone(), fractions, answer, refocus };
         // A query that stops here needs no more partitions, and a block's are looked after by its outer query.
         let stops = self.run.request.until.is_some_and(within);
@@ -204,39 +191,18 @@ impl<'a> Online<'a> {
         Ok(within(self.run.request.until.unwrap_or(USABLE)))
     }
 
-    /// A block of a nested query is judged by its outer query, whose groups are others.
-    fn outlook(&self, answer: &Answer, contenders: Vec<Contender>) -> Outlook {
-        let is_own = self.run.outer.is_none();
-        let may_focus = is_own
-            && self.run.request.uses(Technique::Focus)
-            && self.plan.second_pass.is_none()
-            && Focus::of(&self.plan.worker_plan).is_some();
-        Outlook {
-            error: answer.error,
-            error_of_rivals: answer.error_of_contenders().filter(|_| is_own),
-            is_crowded: may_focus && answer.contenders.is_empty(),
-            contenders: if may_focus { contenders } else { Vec::new() },
-        }
-    }
-
     /// Reads, where they lie, the lookups that are too large for workers to keep.
     async fn gather(&mut self) -> Result<()> {
-        for (index, lookup) in self.plan.worker_plan.lookups.iter().enumerate() {
+        for (index, lookup) in self.plan.recipe.lookups.iter().enumerate() {
             if lookup.source == Source::Gathered {
                 let job = Job::Gather { lookup: index, partitions: self.rounds.sampling.partitions };
                 let effort = self.stage(job, GUESSED_COST).await?;
-                self.accumulator.take_received_bytes();
-                self.supplies.add(index, Arc::new(self.accumulator.take_pieces()));
+                self.harvest.take_received_bytes();
+                self.supplies.add(index, Arc::new(self.harvest.take_pieces()));
                 if !lookup.is_of_outliers {
                     self.read_whole(&lookup.rows.aligned_inputs());
                 }
                 self.run.publisher.count(0, effort.bytes_moved);
-                let alias =
-                    &self.plan.worker_plan.inputs[self.plan.worker_plan.lookups[index].rows.driver()].alias;
-                self.run
-                    .publisher
-                    .profile()
-                    .add(&format!("the broadcast of {alias}"), self.accumulator.take_costs());
                 self.analysis.gathered(self.plan, index, effort);
             }
         }
@@ -254,7 +220,7 @@ impl<'a> Online<'a> {
                 (effort, effort.cpu)
             }
             Some(mut ripple) => {
-                let spent = self.shuffle_rounds(&mut ripple, &path[1..]).await?;
+                let spent = ripple.round(self, &path[rounds]).await?;
                 self.ripple = Some(ripple);
                 spent
             }
@@ -263,7 +229,7 @@ impl<'a> Online<'a> {
         self.rounds.read(Spent {
             cpu,
             tasks: effort.tasks,
-            reply_bytes: self.accumulator.take_received_bytes(),
+            reply_bytes: self.harvest.take_received_bytes(),
             waited,
         });
         self.run.coordinator.queries.metrics.rounds_read_ahead.inc_by(rounds as u64 - 1);
@@ -274,14 +240,14 @@ impl<'a> Online<'a> {
 
     /// Accounts for a round that has been added to the totals.
     async fn count_round(&mut self, effort: Effort) -> Result<()> {
-        let counts = self.accumulator.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
-        let worker_plan = &self.plan.worker_plan;
-        let (shuffled, whole): (Vec<_>, _) = worker_plan
+        let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
+        let recipe = &self.plan.recipe;
+        let (shuffled, whole): (Vec<_>, _) = recipe
             .lookups
             .iter()
             .filter(|of| !of.is_of_outliers)
             .partition(|of| of.source == Source::Shuffled);
-        let sampled = shuffled.into_iter().map(|lookup| &lookup.rows).chain([&worker_plan.rows]);
+        let sampled = shuffled.into_iter().map(|lookup| &lookup.rows).chain([&recipe.rows]);
         for input in sampled.flat_map(|rows| rows.aligned_inputs()) {
             self.set_read(input, counts[input].covered);
         }
@@ -289,8 +255,6 @@ impl<'a> Online<'a> {
             self.read_whole(&lookup.rows.aligned_inputs());
         }
         self.run.publisher.count(0, effort.bytes_moved);
-        let alias = &self.plan.worker_plan.inputs[self.plan.worker_plan.rows.driver()].alias;
-        self.run.publisher.profile().add(&format!("reading {alias}"), self.accumulator.take_costs());
         self.analysis.round(effort);
         self.run.coordinator.queries.metrics.round(self.priority);
         tracing::debug!(
@@ -304,9 +268,9 @@ impl<'a> Online<'a> {
 
     /// Has every partition do its part of `job`, waiting for as long as that takes.
     pub async fn stage(&mut self, job: Job, cost_per_row: f64) -> Result<Effort> {
-        let (accumulator, before) = (self.accumulator.clone(), self.accumulator.effort());
-        self.fan_out(self.describe(job, cost_per_row), &accumulator, |layout| layout).await?;
-        let effort = accumulator.effort() - before;
+        let (harvest, before) = (self.harvest.clone(), self.harvest.effort());
+        self.fan_out(self.describe(job, cost_per_row), &harvest, |layout| layout).await?;
+        let effort = harvest.effort() - before;
         self.run.coordinator.queries.scans.note(effort);
         Ok(effort)
     }
@@ -328,30 +292,21 @@ impl<'a> Online<'a> {
     }
 
     pub fn describe(&self, job: Job, cost_per_row: f64) -> Arc<Stage> {
-        let coordinator = &self.run.coordinator;
         Arc::new(Stage {
             query_id: self.run.publisher.bookmark().query_id.clone(),
             run: self.id,
-            worker_plan: Arc::new(self.plan.worker_plan.clone()),
+            recipe: Arc::new(self.plan.recipe.clone()),
             priority: self.rank(),
             share: self.run.urgent.share(),
             age: self.run.urgent.age(),
             task_cost: if matches!(job, Job::Rounds { .. }) {
-                self.rounds
-                    .costs
-                    .of_a_task(!self.rounds.sampling.is_census && self.priority != Priority::Background)
+                self.rounds.costs.of_a_task()
             } else {
                 TASK_COST
             },
             job,
             cost_per_row,
             is_disk_bound: self.run.coordinator.queries.scans.is_disk_bound(),
-            wait_for_room: self.wait_for_room(),
-            side_files: Terms::of(
-                &self.plan.worker_plan,
-                coordinator.queries.layout.budget,
-                &coordinator.catalog.known(),
-            ),
         })
     }
 
@@ -359,9 +314,9 @@ impl<'a> Online<'a> {
     async fn answer_for_now(&mut self, asked: Asked) -> Result<(Answer, Vec<Contender>, Option<Refocus>)> {
         let (plan, sampling, extent) = (self.plan.clone(), self.rounds.sampling, self.rounds.done.clone());
         let (answer, contenders) = self.answer(extent.clone(), asked.clone()).await?;
-        let can_be_focused = self.run.outer.is_none() && !plan.worker_plan.groups.is_empty();
+        let can_be_focused = self.run.outer.is_none() && !plan.recipe.groups.is_empty();
         let Some(totals) =
-            can_be_focused.then(|| self.accumulator.copy_within(Refocus::MOST_BYTES)).transpose()?.flatten()
+            can_be_focused.then(|| self.harvest.copy_within(Refocus::MOST_BYTES)).transpose()?.flatten()
         else {
             return Ok((answer, contenders, None));
         };
@@ -374,24 +329,25 @@ impl<'a> Online<'a> {
     }
 
     async fn answer(&mut self, extent: Extent, asked: Asked) -> Result<(Answer, Vec<Contender>)> {
-        let (plan, sampling, rank) = (self.plan.clone(), self.rounds.sampling, self.rank());
-        let Some(ripple) = &mut self.ripple else {
-            let answer =
-                move |totals: &Totals, stop: Stop| totals.answer(&plan, (sampling, &extent), &asked, stop);
-            return self.accumulator.read(rank, answer).await;
-        };
-        let rectangle = ripple.rectangle();
-        let answer = move |totals: &Totals, stop: Stop| {
-            totals.answer_rectangle(&plan, (sampling, &extent, rectangle), &asked, stop)
-        };
-        let (answer, contenders, blame) = self.accumulator.read(rank, answer).await?;
-        ripple.learn(blame, answer.error.is_some());
-        Ok((answer, contenders))
+        match self.ripple.take() {
+            Some(mut ripple) => {
+                let answer = ripple.answer(self, extent, asked).await;
+                self.ripple = Some(ripple);
+                answer
+            }
+            None => {
+                let (plan, sampling) = (self.plan.clone(), self.rounds.sampling);
+                let answer = move |totals: &Totals, stop: Stop| {
+                    totals.answer(&plan, (sampling, &extent), &asked, stop)
+                };
+                self.harvest.read(self.rank(), answer).await
+            }
+        }
     }
 
     async fn finish(&mut self) -> Result<Ending> {
         let Some(second_pass) = &self.plan.second_pass else {
-            let driver = self.plan.worker_plan.rows.driver();
+            let driver = self.plan.recipe.rows.driver();
             let (read, rows) = (self.read[driver], self.rows[driver]);
             if read != rows {
                 return Err(disagreement(format!("the rounds read {read} rows of {rows}")));
@@ -409,14 +365,27 @@ impl<'a> Online<'a> {
     /// Under a merge tree, most workers are known only from the catalog.
     pub fn capacity(&self) -> Capacity {
         let dispatcher = &self.run.coordinator.queries.dispatcher;
-        let threads = dispatcher.scheduler.usual_threads() * self.run.snapshot.workers.len().max(1);
+        let threads = dispatcher.crew.usual_threads() * self.run.snapshot.workers.len().max(1);
         Capacity { threads, reply_bytes: dispatcher.memory.limit() / 4 }
     }
 
     fn fractions(&self) -> Vec<f64> {
         let fraction = |(&read, &rows): (&u64, &u64)| if rows == 0 { 1.0 } else { read as f64 / rows as f64 };
         let mut fractions: Vec<f64> = self.read.iter().zip(&self.rows).map(fraction).collect();
-        // A partner is as far as the projection or the widened input that has its columns, unless the plan before this one had read more of it.
+        // An index lookup reads only what its keys lead to, so it is as far as the sample that probes it.
+        let recipe = &self.plan.recipe;
+        for sampled in recipe.shuffled().map(|(_, right)| &right.rows).into_iter().chain([&recipe.rows]) {
+            let mut probed = sampled.lookups();
+            while let Some(lookup) = probed.pop().map(|at| &recipe.lookups[at]) {
+                if lookup.source == Source::Sought {
+                    let inputs =
+                        lookup.rows.aligned_inputs().into_iter().filter(|&input| self.rows[input] > 0);
+                    inputs.for_each(|input| fractions[input] = fractions[sampled.driver()]);
+                    probed.extend(lookup.rows.lookups());
+                }
+            }
+        }
+        // A partner in a projection is as far as that is, unless the plan before this one had read more of it.
         let shown = &self.run.publisher.bookmark().fractions;
         for &(partner, projection) in &self.plan.absorbed {
             fractions[partner] = fractions[projection].max(shown.get(partner).copied().unwrap_or(0.0));
@@ -435,11 +404,10 @@ impl<'a> Online<'a> {
 
     /// A lookup shows progress as its partitions come in. A round does not: it counts only when whole.
     pub fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
-        if matches!(job, Job::Gather { lookup, .. } if !self.plan.worker_plan.lookups[*lookup].is_of_outliers)
-        {
-            for input in job.inputs(&self.plan.worker_plan) {
+        if matches!(job, Job::Gather { lookup, .. } if !self.plan.recipe.lookups[*lookup].is_of_outliers) {
+            for input in job.inputs(&self.plan.recipe) {
                 let partitions =
-                    partitions.iter().map(|&at| PartitionId::new(at, self.plan.worker_plan.partitions));
+                    partitions.iter().map(|&at| PartitionId::new(at, self.plan.recipe.partitions));
                 let rows = partitions.map(|partition| self.plan.segments[input].rows_of(partition));
                 self.set_read(input, self.read[input] + rows.sum::<u64>());
             }

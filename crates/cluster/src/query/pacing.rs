@@ -30,10 +30,6 @@ const TRIFLE: u64 = 1 << 20;
 /// One more round costs as much as reading this many rows of each partition.
 const VISIT_ROWS: f64 = 32e3;
 
-/// Of the rows that pass a query's filters, so many make an easy question, and so many tell its largest groups.
-const EASY_ROWS: f64 = 2e6;
-const RANKING_ROWS: f64 = 128e3;
-
 /// Aim this far inside the target, since falling just short costs a whole round.
 const MARGIN: f64 = 0.95;
 
@@ -43,13 +39,6 @@ const TOLERABLE_WASTE: f64 = 0.3;
 
 /// A focused value is read as if it varied this much more than it seems to, so that it need not be come back for.
 const AMPLY: f64 = 0.4;
-
-/// A wider interval than this may have been widened for a doubtful divisor, and foretells far too much. If it comes from
-/// less than a run, that is read first.
-const VAGUE: f64 = 0.25;
-
-/// A focus on more than this share of the rows of its pairs saves too little.
-pub(super) const MOST_FOCUSED_SHARE: f64 = 0.6;
 
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
@@ -95,8 +84,7 @@ impl Pacing {
             Some(error) if error.stated.is_finite() => {
                 let needed = |error: Width| all * error.fraction_for(MARGIN * target, read / all);
                 // Two standard errors of a deviation that was measured on so many pairs.
-                let pairs = self.sampling.freedom(done) * f64::from(self.sampling.partitions);
-                let doubt = (2.0 / pairs).sqrt().min(0.5);
+                let doubt = (2.0 / (read * f64::from(self.sampling.partitions))).sqrt().min(0.5);
                 let [surely, likely, amply] =
                     [at_least(error, doubt), error, at_most(error, doubt)].map(needed);
                 let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read).max(visit);
@@ -105,27 +93,13 @@ impl Pacing {
             }
             _ => (BLIND_GROWTH * read).max(usual),
         };
-        self.sampling.stride((wanted.ceil() as u32).clamp(1, self.sampling.pairs()) - 1).end
-    }
-
-    /// The same, unless the error is too vague to go by.
-    fn warily_toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
-        let (wanted, run) = (self.toward(target, done, error), self.sampling.run);
-        if done < run && error.is_some_and(|error| error.measured > VAGUE) { wanted.min(run) } else { wanted }
+        self.sampling.pairs().min(wanted.ceil() as u32)
     }
 
     /// The same for a round of all rows, which may as well end in the exact answer.
     fn evenly_toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
-        let (wanted, all) = (self.warily_toward(target, done, error), self.sampling.pairs());
+        let (wanted, all) = (self.toward(target, done, error), self.sampling.pairs());
         if f64::from(wanted) > (1.0 - REMNANT) * f64::from(all) { all } else { wanted }
-    }
-
-    /// The same while the sample is too small to tell which groups are the largest. A little more of it may allow a focus,
-    /// which costs far less than taking all groups as far as the worst needs.
-    pub fn explore(&self, target: f64, done: &Extent, error: Option<Width>) -> Extent {
-        let (wanted, run) = (self.evenly_toward(target, done.pairs, error), self.sampling.run);
-        let next = self.sampling.stride((BLIND_GROWTH as u32 * done.pairs).clamp(1, run) - 1).end;
-        Extent::even(if done.pairs < run { wanted.min(next) } else { wanted })
     }
 
     /// Where to be after the next round. Only the contenders' rows are read, if any of them needs more.
@@ -133,33 +107,27 @@ impl Pacing {
     ///
     /// Most of what a focused pair costs is the search for its chosen rows, however few they are. So a pair
     /// should be searched once: each value goes generously beyond its need, up to a common *horizon*, and
-    /// the next round carries on from there. Most rivals prove too small to matter on the way, so they do not set it.
+    /// the next round carries on from there.
     pub fn aim(&self, target: f64, done: &Extent, error: Option<Width>, contenders: &[Contender]) -> Extent {
         let pairs_of = |contender: &Contender| done.of(Some(contender.value));
-        let wanting = Vec::from_iter(contenders.iter().filter(|it| self.is_wanting(target, done, it)));
-        let need = |it: &&Contender| self.warily_toward(target, pairs_of(it), it.error);
-        let of_the_largest = wanting.iter().filter(|it| !it.is_rival).map(need).max();
-        let Some(horizon) = of_the_largest.or_else(|| wanting.iter().map(need).max()) else {
+        let wanting: Vec<_> = contenders
+            .iter()
+            .filter(|it| {
+                it.error.is_none_or(|error| error.stated > target) && pairs_of(it) < self.sampling.pairs()
+            })
+            .collect();
+        let need = |it: &&Contender| self.toward(target, pairs_of(it), it.error);
+        let Some(horizon) = wanting.iter().map(need).max() else {
             return Extent::even(self.evenly_toward(target, done.pairs, error));
         };
-        let (mut wanted, mut read) = (done.clone(), 0.0);
+        let mut wanted = done.clone();
         for it in wanting {
             let ample = it
                 .error
                 .map_or(horizon, |error| self.toward(target, pairs_of(it), Some(at_most(error, AMPLY))));
             wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
-            read += it.share * f64::from(wanted.of(Some(it.value)) - pairs_of(it));
-        }
-        if done.ahead.is_empty() && read > MOST_FOCUSED_SHARE * done.span(&wanted).len() as f64 {
-            return Extent::even(self.evenly_toward(target, done.pairs, error));
         }
         wanted
-    }
-
-    /// Whether it is short of the target, and has rows left to read.
-    pub fn is_wanting(&self, target: f64, done: &Extent, contender: &Contender) -> bool {
-        contender.error.is_none_or(|error| error.stated > target)
-            && done.of(Some(contender.value)) < self.sampling.pairs()
     }
 
     /// The ends of the next rounds on the way to `wanted`: one, unless it is the client's step that limits them.
@@ -185,23 +153,19 @@ impl Pacing {
         next
     }
 
-    /// Goes toward `wanted` by at most `affordable` pairs, in even steps. It takes whole strides, and so one even if that
-    /// is more: a replay, whose rounds end elsewhere, must find the same variance.
+    /// Goes toward `wanted` by at most `affordable` pairs, in even steps.
     fn limit(&self, done: u32, wanted: u32, affordable: u32) -> u32 {
         let ahead = wanted.saturating_sub(done).max(1);
-        let end = done + ahead.div_ceil(ahead.div_ceil(affordable.max(1))).min(self.step);
-        let whole = self.sampling.stride(end).start.max(self.sampling.stride(done).end);
-        whole.min(done.saturating_add(self.step))
+        done + ahead.div_ceil(ahead.div_ceil(affordable.max(1))).min(self.step)
     }
 }
 
-/// The driver's rows that a first round should read. Values are taken to vary as much as their mean, so that ±1% takes
-/// 40,000 rows of a group. If that has one row in 200, the guess is 8 million rows.
-///
-/// An easy question gets half of its guess, which often answers it. Any other gets only enough to rank its groups.
-pub(super) fn first_rows(expected: Expected, largest: Largest, target: f64) -> u64 {
-    let need = (2.0 / target).powi(2) * expected.one_in(largest);
-    (if need <= EASY_ROWS { need / 2.0 } else { RANKING_ROWS } / expected.passing) as u64
+/// The driver's rows that a question is likely to need, before any has been read. Values are taken to vary as much as
+/// their mean, so that ±1% takes 40,000 rows of a group. The least of the largest 20 of 2,000 groups has at most one
+/// row in 20, and one in 2,000 if all are alike. The guess lies between: one in 200, and so 8 million rows.
+pub(super) fn likely_need(Expected { groups, passing }: Expected, largest: Largest, target: f64) -> u64 {
+    let one_in = (groups * groups.min(largest.count() as f64)).sqrt();
+    ((2.0 / target).powi(2) * one_in / passing) as u64
 }
 
 /// A relative error, if its measured part was too wide by the share `doubt`, and the estimate too near zero.
@@ -220,7 +184,7 @@ mod tests {
 
     /// The ends of the rounds until 1%, for a query whose error would be `spread` after one pair of many.
     fn rounds(grain: u32, rows: u64, spread: f64, max_step: Option<f64>) -> Vec<u32> {
-        let sampling = Sampling { seed: 0, partitions: 32, grain, run: 1, is_census: false };
+        let sampling = Sampling { seed: 0, partitions: 32, grain, is_census: false };
         let pacing = Pacing::new(sampling, (rows, rows), max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
@@ -241,55 +205,9 @@ mod tests {
     }
 
     #[test]
-    fn the_worked_example_of_a_first_round() {
-        let rows = |groups, passing| first_rows(Expected { groups, passing }, Largest::default(), 0.01);
-        assert_eq!([rows(1.0, 1.0), rows(5.0, 0.5), rows(2000.0, 1.0)], [20_000, 200_000, 128_000]);
-    }
-
-    #[test]
-    fn a_rival_goes_no_further_than_the_largest_groups_need() {
-        let sampling = Sampling { seed: 0, partitions: 32, grain: 256, run: 1, is_census: false };
-        let pacing = Pacing::new(sampling, (1 << 30, 1 << 30), None);
-        let of = |value, error, is_rival| Contender {
-            value,
-            error: Some(Width::plain(error)),
-            is_rival,
-            share: 0.01,
-        };
-        let aim = |all: &[Contender]| pacing.aim(0.01, &Extent::even(4), None, all);
-        let (both, alone) = (aim(&[of(1, 0.02, false), of(2, 0.04, true)]), aim(&[of(2, 0.04, true)]));
-        assert!(both.of(Some(2)) == both.of(Some(1)) && both.of(Some(2)) < alone.of(Some(2)));
-    }
-
-    #[test]
-    fn a_vague_value_sets_no_horizon_but_goes_as_far_as_any() {
-        let sampling = Sampling { run: 16, ..Sampling::choose(0, 32, 1 << 31, None) };
-        let pacing = Pacing::new(sampling, (1 << 31, 1 << 31), None);
-        let of = |value, error| Contender {
-            value,
-            error: Some(Width::plain(error)),
-            is_rival: false,
-            share: 0.01,
-        };
-        let aim = |all: &[Contender]| pacing.aim(0.01, &Extent::even(1), None, all);
-        let (both, clear) = (aim(&[of(1, 0.12), of(2, 0.9)]), aim(&[of(1, 0.12)]));
-        assert_eq!([both.of(Some(2)), aim(&[of(2, 0.9)]).furthest()], [clear.furthest(), 16]);
-        assert!(clear.furthest() > 16);
-    }
-
-    #[test]
-    fn a_few_groups_are_focused_only_if_most_of_their_rows_can_be_spared() {
-        let sampling = Sampling { seed: 0, partitions: 32, grain: 256, run: 1, is_census: false };
-        let pacing = Pacing::new(sampling, (1 << 30, 1 << 30), None);
-        let of = |value, error, share| Contender {
-            value,
-            error: Some(Width::plain(error)),
-            is_rival: false,
-            share,
-        };
-        let aim = |all: &[Contender]| pacing.aim(0.01, &Extent::even(4), all[1].error, all);
-        assert_eq!(aim(&[of(1, 0.012, 0.9), of(2, 0.036, 0.1)]).pairs, 4);
-        assert!(aim(&[of(1, 0.033, 0.55), of(2, 0.036, 0.45)]).ahead.is_empty());
+    fn the_worked_example_of_a_likely_need() {
+        let need = |groups, passing| likely_need(Expected { groups, passing }, Largest::default(), 0.01);
+        assert_eq!([need(1.0, 1.0), need(5.0, 0.5), need(2000.0, 1.0)], [40_000, 400_000, 8_000_000]);
     }
 
     #[test]
@@ -302,7 +220,7 @@ mod tests {
     fn only_small_steps_are_named_together_and_none_beyond_the_goal() {
         let steps = |max_step, goal, affordable| {
             let pacing = Pacing::new(
-                Sampling { seed: 0, partitions: 32, grain: 256, run: 1, is_census: false },
+                Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
                 (1 << 30, 1 << 30),
                 max_step,
             );
@@ -323,7 +241,7 @@ mod tests {
     fn no_round_exceeds_the_step_or_what_is_affordable() {
         assert_eq!(rounds(32, 100_000, 1.0, Some(0.25)), [4, 8, 12, 16]);
         let pacing = Pacing::new(
-            Sampling { seed: 0, partitions: 32, grain: 256, run: 1, is_census: false },
+            Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
             (1 << 30, 1 << 30),
             None,
         );

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Kind, Result};
+use ballpark_error::{Error, Kind, Result};
 use ballpark_exact::checked_rows;
 use ballpark_plan::{Observation, OnlinePlan};
 
@@ -27,13 +27,9 @@ impl Run {
         }
         let named = self.asked().interest.and_then(|interest| interest.key(&plan.finish));
         if let Some(key) = self.publisher.bookmark().grain.map_or(named, |grain| grain.preferred_key) {
-            Arc::make_mut(&mut plan).worker_plan.preferred_key = Some(key);
+            Arc::make_mut(&mut plan).recipe.preferred_key = Some(key);
         }
-        let ending = Online::new(self, &plan, analysis)?.converge().await;
-        let edges = plan.worker_plan.widenings.iter().flat_map(|widening| &widening.edges);
-        ending.inspect_err(|error| {
-            self.coordinator.queries.repeated_keys.learn(error, edges, &plan.worker_plan.inputs)
-        })
+        Online::new(self, &plan, analysis)?.converge().await
     }
 
     /// The plan to run in place of this one.
@@ -49,7 +45,7 @@ impl Run {
             }
             let observations = match self.observe(&plan, analysis).await {
                 // A join may keep the query itself from the rows that a filter fails on.
-                Err(error) if error.kind == Kind::User && error.code != Code::Overloaded => break,
+                Err(error) if error.kind == Kind::User && error.code != "overloaded" => break,
                 observations => observations?,
             };
             let before = plan.clone();
@@ -69,15 +65,14 @@ impl Run {
         let mut plan = Arc::new(plan.clone());
         Arc::make_mut(&mut plan).segments = plan.pilot.segments.clone();
         let mut query = Online::new(self, &plan, analysis)?;
-        let (stage, accumulator) =
-            (query.describe(Job::Pilot(scans.clone()), COST_PER_ROW * share), query.accumulator.clone());
-        query.fan_out(stage, &accumulator, |layout| layout.narrowed(wanted.iter().copied())).await?;
-        query.run.publisher.count(0, accumulator.effort().bytes_moved);
-        query.run.publisher.profile().add("measuring filters", accumulator.take_costs());
-        query.analysis.piloted(accumulator.effort());
+        let (stage, harvest) =
+            (query.describe(Job::Pilot(scans.clone()), COST_PER_ROW * share), query.harvest.clone());
+        query.fan_out(stage, &harvest, |layout| layout.narrowed(wanted.iter().copied())).await?;
+        query.run.publisher.count(0, harvest.effort().bytes_moved);
+        query.analysis.piloted(harvest.effort());
 
         let mut observations = vec![Observation::default(); scans.len()];
-        for piece in accumulator.take_pieces() {
+        for piece in harvest.take_pieces() {
             let found: Vec<Observation> = postcard::from_bytes(&piece).map_err(Error::bug)?;
             observations.iter_mut().zip(found).for_each(|(ours, theirs)| ours.merge(theirs));
         }

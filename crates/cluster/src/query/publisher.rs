@@ -48,8 +48,6 @@ const REPLAYING: &str =
 const AMBIGUOUS: &str = "Some rows have no bounds, since other groups may take their places and their keys would not \
                          show it. Select every key of the groups.";
 
-const PROVISIONAL: &str = "Provisional columns come from the rows read so far, and may yet change";
-
 pub(super) struct Publisher {
     next: Update,
     bookmark: Bookmark,
@@ -126,13 +124,11 @@ impl Publisher {
             unread,
             schema,
             estimated: query.estimated_columns(),
-            provisional: query.provisional_columns(),
             notice: (!bookmark.route.is_empty()).then(|| REPLAYING.into()),
             error: None,
             rows_read: 0,
             hidden_rows_read: 0,
             bytes_moved: 0,
-            profile: super::Profile::default(),
         };
         let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
         let latest = Arc::new(Mutex::new(next.clone()));
@@ -176,7 +172,6 @@ impl Publisher {
     /// Puts what the plan says in place of what its outline did.
     pub fn describe(&mut self, query: &Query) {
         (self.next.schema, self.next.estimated) = (query.schema(), query.estimated_columns());
-        self.next.provisional = query.provisional_columns();
         self.next.answer = plain(RecordBatch::new_empty(query.schema()), None);
     }
 
@@ -188,6 +183,12 @@ impl Publisher {
     pub fn is_waiting(&self) -> impl Fn() -> bool + use<> {
         let latest = self.latest.clone();
         move || latest.lock().state == State::Waiting
+    }
+
+    /// Whether its client may have seen a row, likewise.
+    pub fn has_answered(&self) -> impl Fn() -> bool + use<> {
+        let latest = self.latest.clone();
+        move || latest.lock().answer.groups > 0
     }
 
     /// Returns once the client has fallen behind, and its user has no room for the updates that wait.
@@ -236,10 +237,6 @@ impl Publisher {
     pub fn count(&mut self, rows: u64, bytes: u64) {
         self.next.rows_read += rows;
         self.next.bytes_moved += bytes;
-    }
-
-    pub fn profile(&mut self) -> &mut super::Profile {
-        &mut self.next.profile
     }
 
     pub fn count_hidden(&mut self, rows: u64) {
@@ -295,24 +292,14 @@ impl Publisher {
         (self.bookmark.grain, self.bookmark.route) = (grain, route);
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
-            self.next.notice.take_if(|notice| notice == AMBIGUOUS || notice.starts_with(PROVISIONAL));
-            self.next.notice = self.next.notice.take().or_else(|| self.caveats(&answer));
+            self.next.notice.take_if(|notice| notice == AMBIGUOUS);
+            if answer.is_ambiguous {
+                self.next.notice.get_or_insert_with(|| AMBIGUOUS.into());
+            }
             self.next.answer = Arc::new(answer);
             *self.refocus.lock() = refocus.map(|refocus| (self.next.answer.clone(), Arc::new(refocus)));
         }
         true
-    }
-
-    /// What a reader of an estimate cannot tell from its bounds.
-    fn caveats(&self, answer: &Answer) -> Option<String> {
-        let columns = self.next.schema.fields().iter().zip(&self.next.provisional);
-        let names = columns.filter(|(_, is)| **is).map(|(field, _)| field.name()).join(", ");
-        let is_provisional = !names.is_empty() && answer.rows.num_rows() > 0;
-        let each = [
-            is_provisional.then(|| format!("{PROVISIONAL}: {names}.")),
-            answer.is_ambiguous.then(|| AMBIGUOUS.into()),
-        ];
-        each.into_iter().flatten().reduce(|first, second| format!("{first} {second}"))
     }
 
     /// The query is starting again, on another plan.
@@ -325,6 +312,10 @@ impl Publisher {
 
     pub fn note_progress(&mut self, progress: Option<f64>) {
         self.next.progress = progress;
+    }
+
+    pub fn note_projections_of(&mut self, version: u64) {
+        self.bookmark.projections_of = Some(version);
     }
 
     /// For whoever resumes from the next update.
@@ -348,7 +339,6 @@ impl Publisher {
             Ok(Ending::Exact(rows)) => {
                 self.advance_to(&vec![1.0; self.next.inputs.len()]);
                 self.next.progress = Some(1.0);
-                self.next.notice.take_if(|notice| notice.starts_with(PROVISIONAL));
                 (self.next.state, self.next.answer) = (State::Exact, plain(rows, Some(0.0)));
             }
             Ok(Ending::Stopped) => self.next.state = State::Stopped,

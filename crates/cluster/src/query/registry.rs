@@ -4,21 +4,18 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::online::USABLE;
 use super::publisher::Feed;
-use super::steer::{Steer, Steering};
+use super::steer::{Helm, Steer};
 use super::{RunningQuery, State, Update};
 use crate::{Caller, Cancellation};
 
 /// Ten times the analysts that Ballpark is built for. Beyond it, waiting would help nobody.
 const MAX_QUERIES: usize = 2000;
-/// So many more may come from users who have only a few here, so that no one user can take every place.
-const RESERVED_PLACES: usize = 2000;
-const FEW_QUERIES: usize = 32;
 /// How many committed changes are remembered for cancels that come after their end.
 const MAX_COMMITTED: usize = 4096;
 
@@ -51,7 +48,7 @@ struct Entry {
     began: Instant,
     latest: Arc<Mutex<Update>>,
     cancellation: Cancellation,
-    steering: Steering,
+    helm: Helm,
 }
 
 /// A query's place, given up when dropped.
@@ -74,28 +71,24 @@ impl Registry {
             places.supersede(user, query_id);
         }
         let own = places.by_user.get(user).into_iter().flatten();
-        let (running, rivals) = (own.count(), places.waiting(user).count());
+        let is_waiting = |place: &&u64| places.taken[place].as_ref().is_none_or(|entry| !entry.is_usable());
+        let (running, rivals) = (own.clone().count(), own.filter(is_waiting).count());
         if running >= most {
             let advice =
                 format!("wait or cancel one, or ask an admin for ALTER USER \"{user}\" SET max_queries");
             let message = format!("{user} is running {running} queries here, and may run no more; {advice}");
-            return Err(Error::user(Code::TooManyQueries, message));
+            return Err(Error::user("too_many_queries", message));
         }
-        if places.taken.len() >= MAX_QUERIES + if running < FEW_QUERIES { RESERVED_PLACES } else { 0 } {
+        if places.taken.len() >= MAX_QUERIES {
             let advice = "cancel some, try another coordinator, or try again shortly";
             let message = format!("this coordinator is running {MAX_QUERIES} queries already; {advice}");
-            return Err(Error::transient(Code::Overloaded, message));
+            return Err(Error::transient("overloaded", message));
         }
         places.issued += 1;
         let place = places.issued;
         places.taken.insert(place, None);
         places.by_user.entry(user.into()).or_default().insert(place);
         Ok(Admitted { registry: self.clone(), place, user: user.into(), rivals })
-    }
-
-    /// Whether some query of the user's has no usable answer yet.
-    pub fn keeps_waiting(&self, user: &str) -> bool {
-        self.0.lock().waiting(user).next().is_some()
     }
 
     pub fn len(&self) -> usize {
@@ -120,7 +113,7 @@ impl Registry {
         let places = self.0.lock();
         places
             .named(query_id, caller)
-            .try_fold(false, |_, entry| entry.steering.turn(interest.clone()).map(|()| true))
+            .try_fold(false, |_, entry| entry.helm.turn(interest.clone()).map(|()| true))
     }
 
     pub fn list(&self, caller: &Caller) -> Vec<RunningQuery> {
@@ -133,11 +126,6 @@ impl Registry {
 }
 
 impl Places {
-    fn waiting(&self, user: &str) -> impl Iterator<Item = &u64> {
-        let own = self.by_user.get(user).into_iter().flatten();
-        own.filter(|place| self.taken[*place].as_ref().is_none_or(|entry| !entry.is_usable()))
-    }
-
     fn supersede(&mut self, user: &str, query_id: &str) -> Option<()> {
         let is_it = |place: &&u64| self.taken[place].as_ref().is_some_and(|entry| entry.query_id == query_id);
         let place = *self.by_user.get(user)?.iter().find(is_it)?;
@@ -198,7 +186,7 @@ impl Entry {
 }
 
 impl Admitted {
-    pub fn list(&self, owner: &str, sql: &str, feed: &Feed, steering: Steering) {
+    pub fn list(&self, owner: &str, sql: &str, feed: &Feed, helm: Helm) {
         let entry = Entry {
             query_id: feed.latest.lock().query_id.clone(),
             owner: owner.into(),
@@ -206,7 +194,7 @@ impl Admitted {
             began: feed.began,
             latest: feed.latest.clone(),
             cancellation: feed.cancellation(),
-            steering,
+            helm,
         };
         self.registry.0.lock().taken.insert(self.place, Some(entry));
     }
@@ -220,7 +208,7 @@ impl Admitted {
             began: Instant::now().checked_sub(ended.elapsed).unwrap_or_else(Instant::now),
             latest: Arc::new(Mutex::new(Update { state: State::Running, ..ended.clone() })),
             cancellation: Cancellation::default(),
-            steering: Steering::default(),
+            helm: Helm::default(),
         };
         let cancellation = entry.cancellation.clone();
         self.registry.0.lock().taken.insert(self.place, Some(entry));
@@ -243,10 +231,7 @@ mod tests {
         let registry = Arc::new(Registry::default());
         let mut admitted: Vec<_> =
             (0..MAX_QUERIES).map(|_| registry.admit("ada", usize::MAX, None).unwrap()).collect();
-        assert!(
-            registry.admit("ada", usize::MAX, None).is_err_and(|error| error.code.as_str() == "overloaded")
-        );
-        assert!(registry.admit("bo", usize::MAX, None).is_ok());
+        assert!(registry.admit("ada", usize::MAX, None).is_err_and(|error| error.code == "overloaded"));
         admitted.pop();
         assert!(registry.admit("ada", usize::MAX, None).is_ok());
     }

@@ -8,9 +8,9 @@ use std::hash::Hash;
 use std::time::{Duration, SystemTime};
 
 use ballpark_catalog::Fingerprint;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_execute::Focus;
-use ballpark_plan::WorkerPlan;
+use ballpark_plan::Recipe;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use hmac::{Hmac, Mac};
@@ -37,6 +37,8 @@ pub(super) struct Bookmark {
     pub age_at_round: Duration,
     pub snapshot: u64,
     pub fingerprint: Fingerprint,
+    /// A later snapshot, in which the projections that it reads had caught up with its own.
+    pub projections_of: Option<u64>,
     pub seed: u64,
     /// Known from the first round on, unless the query is nested.
     pub grain: Option<Grain>,
@@ -53,23 +55,16 @@ pub(super) struct Grain {
     pub preferred_key: Option<usize>,
     plan: u64,
     slices: u32,
-    run: u32,
 }
 
 impl Grain {
-    pub fn of(worker_plan: &WorkerPlan, (slices, run): (u32, u32)) -> Self {
+    pub fn of(recipe: &Recipe, slices: u32) -> Self {
         // Only what decides which rows a slice has, and in which order the slices are read.
-        let tables = Vec::from_iter(worker_plan.inputs.iter().map(|input| input.edition));
-        let widened = Vec::from_iter(worker_plan.widenings.iter().map(|it| (it.input, it.edges.len())));
-        let order = (
-            worker_plan.rows.aligned_inputs(),
-            widened,
-            worker_plan.shuffled().is_some(),
-            Focus::of(worker_plan),
-        );
+        let tables = Vec::from_iter(recipe.inputs.iter().map(|input| input.edition));
+        let order = (recipe.rows.aligned_inputs(), recipe.shuffled().is_some(), Focus::of(recipe));
         let mut plan = Xxh3::new();
-        (tables, worker_plan.partitions, order).hash(&mut plan);
-        Self { plan: plan.digest(), slices, run, preferred_key: worker_plan.preferred_key }
+        (tables, recipe.partitions, order).hash(&mut plan);
+        Self { plan: plan.digest(), slices, preferred_key: recipe.preferred_key }
     }
 }
 
@@ -83,6 +78,7 @@ impl Bookmark {
             age_at_round: Duration::ZERO,
             snapshot,
             fingerprint: Fingerprint::default(),
+            projections_of: None,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,
             route: Route::default(),
@@ -98,11 +94,11 @@ impl Bookmark {
         Self { seed, grain: None, route: Route::default(), fractions: Vec::new(), ..self.clone() }
     }
 
-    /// The grain, the length of a run and the route that it had, if those were for this plan. A resumed query may have another: its request
+    /// The grain and the route that it had, if those were for this plan. A resumed query may have another: its request
     /// may differ, or it may have turned to or from a projection.
-    pub fn way_for(&self, worker_plan: &WorkerPlan) -> (Option<(u32, u32)>, Route) {
-        let grain = self.grain.filter(|grain| *grain == Grain::of(worker_plan, (grain.slices, grain.run)));
-        grain.map(|grain| (Some((grain.slices, grain.run)), self.route.clone())).unwrap_or_default()
+    pub fn way_for(&self, recipe: &Recipe) -> (Option<u32>, Route) {
+        let grain = self.grain.filter(|grain| *grain == Grain::of(recipe, grain.slices));
+        grain.map(|grain| (Some(grain.slices), self.route.clone())).unwrap_or_default()
     }
 
     pub fn age(&self) -> Duration {
@@ -117,11 +113,11 @@ impl Bookmark {
 
     pub fn open(token: &str, secret: &[u8], sql: &str, caller: &Caller) -> Result<Self> {
         let refusal =
-            |why: &str| Error::user(Code::BadResume, format!("{why}; send the query again without it"));
+            |why: &str| Error::user("bad_resume", format!("{why}; send the query again without it"));
         let bookmark = Self::verify(token, secret);
         let bookmark = bookmark.ok_or_else(|| refusal("this cluster did not issue that resume token"))?;
         if !caller.oversees(&bookmark.owner) {
-            return Err(Error::user(Code::Forbidden, "that resume token is for someone else's query"));
+            return Err(Error::user("forbidden", "that resume token is for someone else's query"));
         }
         if bookmark.sql != <[u8; 32]>::from(Sha256::digest(sql)) {
             return Err(refusal("that resume token is for other SQL"));
@@ -139,7 +135,7 @@ impl Bookmark {
 
 fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    signer.chain_update(b"resume 7").chain_update(body)
+    signer.chain_update(b"resume 6").chain_update(body)
 }
 
 #[cfg(test)]
@@ -163,9 +159,8 @@ mod tests {
         let ann = caller("ann", Role::Reader);
         let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &ann, SystemTime::now(), 17);
         let token = bookmark.seal(b"secret");
-        let refusal = |token: &str, secret, sql, caller| {
-            Bookmark::open(token, secret, sql, caller).unwrap_err().code.as_str()
-        };
+        let refusal =
+            |token: &str, secret, sql, caller| Bookmark::open(token, secret, sql, caller).unwrap_err().code;
 
         assert_eq!(Bookmark::open(&token, b"secret", "SELECT 1", &ann).as_ref(), Ok(&bookmark));
         assert_eq!(Bookmark::open(&token, b"secret", "SELECT 1", &caller("root", Role::Admin)), Ok(bookmark));

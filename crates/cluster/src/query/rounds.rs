@@ -4,11 +4,11 @@
 //! reports what that cost or found. A query that needs 3% of a large table goes like this:
 //!
 //! ```text
-//! Read 1 pair of 512      the first round has only to find the largest groups, and how much they vary
+//! Read 1 pair of 512      the first round is no larger than the plan expects the question to need
 //! Estimate                ±4.4%, so `pacing` asks for 16 pairs
-//! Read to 16 pairs
+//! BeginAgain              which cost less as 4 pairs of 128, though the first round is then read in vain
+//! Read 4 pairs of 128
 //! Estimate                ±0.97%
-//! BeginAgain              with a plain scan, if that is soon over and the client is still there
 //! ```
 //!
 //! - Every round names the same pairs of slices in every partition, before any is read.
@@ -17,8 +17,6 @@
 //! - Every stage waits in the workers' queues, however little it reads. So on a busy cluster, the small rounds of a
 //!   client that limits their step are read several to a stage. They are estimated one by one, and are the same rounds
 //!   as on an idle cluster.
-//! - A shuffled join aims its right side anew after each stage, so the load must not decide its stages. Each has as many
-//!   small rounds as all before it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,12 +25,11 @@ use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
 
 use super::costs::{Capacity, Costs, Spent};
-use super::pacing::{MOST_FOCUSED_SHARE, Pacing};
+use super::pacing::Pacing;
 use super::route::Route;
 
 /// An analyst may judge by other groups than those that are estimated to be the largest, and so need a little more.
-/// Rounds stay small until all the groups that may be among those are within the target, or else until the error is
-/// this far inside it.
+/// Rounds stay small until the error is this far inside the target.
 pub(super) const BEYOND_DOUBT: f64 = 0.8;
 
 /// A stage reads one more small round for each such time that the last stage was kept waiting.
@@ -46,10 +43,6 @@ const MOST_ON_ROUTE: usize = 4 * MOST_AHEAD;
 /// So many full rounds may pass with no new estimate, if the exact answer follows.
 const SILENT_ROUNDS: u32 = 3;
 
-/// A focused round costs about as much as a plain scan once it searches the first share of the pairs and reads the second
-/// share of the rows, since it then unpacks nearly every page.
-const FOCUS_AS_DEAR_AS_A_SCAN: (f64, f64) = (0.75, 0.125);
-
 /// What does not change while a query runs.
 #[derive(Clone, Copy)]
 pub(super) struct Question {
@@ -60,30 +53,13 @@ pub(super) struct Question {
     pub sampled_rows: u64,
     /// The relative half-width that rounds are aimed at.
     pub target: f64,
-    /// How many of the driver's rows to begin with, if the rounds are paced.
-    pub first_rows: u64,
+    /// Of the driver's rows, going by statistics alone.
+    pub likely_need: u64,
     pub max_step: Option<f64>,
-    /// Its owners keep what they have been sent, so it cannot begin again.
+    /// Its owners keep what they have been sent, so it reads one round at a time and cannot begin again.
     pub is_shuffled: bool,
     /// That makes the last round needless.
     pub has_second_pass: bool,
-    /// It waits for a bound such as a maximum's, which a larger sample seldom narrows.
-    pub waits_for_an_extreme: bool,
-    /// No step joins its rows, so a focus saves little but decoding them.
-    pub only_scans: bool,
-}
-
-/// What an estimate says of the groups that decide whether it is usable.
-#[derive(Default)]
-pub(super) struct Outlook {
-    /// The worst among those that seem the largest.
-    pub error: Option<Width>,
-    /// The worst among all that may be, unless they are too many to tell apart.
-    pub error_of_rivals: Option<Width>,
-    /// Empty unless the query can be focused on them.
-    pub contenders: Vec<Contender>,
-    /// Whether only their number stands in the way of a focus.
-    pub is_crowded: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -94,7 +70,7 @@ pub(super) enum Step {
     Advance,
     /// Make an answer of the totals, and call [`Rounds::estimated`].
     Estimate,
-    /// Forget the totals, since a plain scan follows.
+    /// Forget the totals, since the slices are now cut otherwise.
     BeginAgain,
     Finish,
 }
@@ -108,8 +84,6 @@ pub(super) struct Rounds {
     pub route: Route,
     /// Where the last estimate says to go.
     pub wanted: Extent,
-    /// Whether that is a focus which costs about as much as a plain scan.
-    is_focus_dear: bool,
     /// The way that a resumed query had come.
     replayed: Route,
     /// The ends of the rounds that have been named and are not yet in the totals, and how many of those have been read.
@@ -117,40 +91,37 @@ pub(super) struct Rounds {
     at_hand: usize,
     /// How many of them the stage that is out will bring.
     being_read: usize,
-    /// How many rounds have been added to the totals.
-    committed: usize,
     is_estimated: bool,
+    /// Short of this, an estimate would be worse than one from before it began again.
+    floor: Extent,
 }
 
 impl Question {
-    /// Whether the engine alone decides how large its rounds are.
-    fn is_paced(&self) -> bool {
+    fn may_begin_again(&self) -> bool {
         !self.is_shuffled && self.max_step.is_none()
     }
 }
 
 impl Rounds {
-    /// A resumed query brings its grain, the length of its runs and its route.
-    pub fn new(question: Question, grain: Option<(u32, u32)>, mut replayed: Route) -> Self {
-        let Question { seed, partitions, driver_rows, max_step, first_rows, .. } = question;
-        let first = match max_step.is_none() {
-            true => Sampling::in_runs(seed, partitions, driver_rows, first_rows),
-            false => Sampling::choose(seed, partitions, driver_rows, max_step),
-        };
-        let sampling = grain.map_or(first, |(grain, run)| Sampling { grain, run, ..first });
+    /// A resumed query brings its grain and its route.
+    pub fn new(question: Question, grain: Option<u32>, mut replayed: Route) -> Self {
+        let Question { seed, partitions, driver_rows, max_step, .. } = question;
+        let usual = Sampling::choose(seed, partitions, driver_rows, max_step);
+        let first =
+            if question.may_begin_again() { usual.fine(driver_rows, question.likely_need) } else { usual };
+        let sampling = Sampling { grain: grain.unwrap_or(first.grain), ..first };
         if question.is_shuffled && !replayed.is_empty() {
             // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
             // same rows. They are shown only once there is more behind them.
             replayed = Route::even(sampling.pairs().min(replayed.pairs() + 1));
         }
-        let (done, wanted, route, named) = Default::default();
+        let (done, wanted, floor, route, named) = Default::default();
         let mut rounds = Self {
             costs: Costs::new(question.driver_rows, question.sampled_rows),
             at_hand: 0,
-            is_focus_dear: false,
             being_read: 0,
-            committed: 0,
             is_estimated: true,
+            floor,
             question,
             sampling,
             done,
@@ -167,15 +138,12 @@ impl Rounds {
         let leg = self.replayed.leg_after(&self.done).cloned();
         if self.done.pairs == self.sampling.pairs() {
             return Step::Finish;
-        } else if !self.is_estimated && leg.is_none() && !self.sampling.is_census {
+        } else if !self.is_estimated && leg.is_none() && self.done.reaches(&self.floor) {
             return Step::Estimate;
         }
         if self.named.is_empty() {
-            if let Some(census) = self.census(capacity).filter(|_| leg.is_none()) {
-                if self.question.has_second_pass {
-                    return Step::Finish;
-                }
-                self.begin_again(census);
+            if let Some(sampling) = self.cheaper_way(capacity).filter(|_| leg.is_none()) {
+                self.begin_again(sampling);
                 return Step::BeginAgain;
             }
             let (pacing, goal) = match &leg {
@@ -185,7 +153,7 @@ impl Rounds {
             let affordable =
                 [false, true].map(|focused| self.costs.affordable(self.sampling, focused, capacity));
             self.named = pacing.steps(&self.done, goal, affordable);
-            self.named.truncate(if self.question.is_shuffled { self.committed.max(1) } else { usize::MAX });
+            self.named.truncate(if self.question.is_shuffled { 1 } else { usize::MAX });
         }
         if !self.is_to_be_read(&self.named[0]) {
             Step::Finish
@@ -197,12 +165,6 @@ impl Rounds {
         }
     }
 
-    /// The stage of the last [`Step::Read`] will bring only its first so many rounds. The others are named anew.
-    pub fn shorten_stage(&mut self, rounds: usize) {
-        self.being_read = rounds;
-        self.named.truncate(rounds);
-    }
-
     /// The stage of the last [`Step::Read`] is whole.
     pub fn read(&mut self, spent: Spent) {
         self.at_hand = std::mem::take(&mut self.being_read);
@@ -211,39 +173,18 @@ impl Rounds {
     }
 
     /// Returns whether the answer is so far inside the target that nobody is waiting for a better one.
-    pub fn estimated(&mut self, outlook: &Outlook) -> bool {
-        let (&Outlook { error, error_of_rivals, is_crowded, .. }, pacing) = (outlook, self.pacing());
+    pub fn estimated(&mut self, error: Option<Width>, contenders: &[Contender]) -> bool {
         let has_room = self.done.ahead.len() < MOST_AHEAD && self.route.values() < MOST_ON_ROUTE;
-        // In steps that others size, all the contenders may have to go on together.
-        let may_pay = self.question.is_paced()
-            || outlook.contenders.iter().map(|it| it.share).sum::<f64>() <= MOST_FOCUSED_SHARE;
-        let (target, contenders) =
-            (self.question.target, if has_room && may_pay { &outlook.contenders[..] } else { &[] });
-        let within = |error: Option<Width>, bound: f64| error.is_some_and(|error| error.stated <= bound);
-        let is_usable = within(error, target);
-        let is_settled = within(error, BEYOND_DOUBT * target) || is_usable && within(error_of_rivals, target);
-        self.wanted = if is_settled {
-            Extent::even(self.sampling.pairs())
-        } else if is_usable && !contenders.iter().any(|it| pacing.is_wanting(target, &self.done, it)) {
-            pacing.aim(BEYOND_DOUBT * target, &self.done, error, contenders)
-        } else if is_crowded {
-            pacing.explore(target, &self.done, error)
-        } else {
-            pacing.aim(target, &self.done, error, contenders)
+        let (target, contenders) = (self.question.target, if has_room { contenders } else { &[] });
+        let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
+        let is_settled = within(BEYOND_DOUBT * target);
+        self.wanted = match (is_settled, within(target)) {
+            (true, _) => Extent::even(self.sampling.pairs()),
+            (false, true) => self.pacing().aim(BEYOND_DOUBT * target, &self.done, error, contenders),
+            (false, false) => self.pacing().aim(target, &self.done, error, contenders),
         };
-        self.is_focus_dear = self.question.only_scans && self.costs_a_scan(contenders);
         self.is_estimated = true;
         is_settled
-    }
-
-    /// Of the way to where these contenders are wanted.
-    fn costs_a_scan(&self, contenders: &[Contender]) -> bool {
-        let (Self { done, wanted, .. }, all) = (self, f64::from(self.sampling.pairs()));
-        let pairs = |it: &Contender| wanted.of(Some(it.value)).saturating_sub(done.of(Some(it.value)));
-        let read: f64 = contenders.iter().map(|it| it.share * f64::from(pairs(it))).sum();
-        let (least_searched, least_read) = FOCUS_AS_DEAR_AS_A_SCAN;
-        let is_focused = wanted.pairs == done.pairs;
-        is_focused && done.span(wanted).len() as f64 >= least_searched * all && read >= least_read * all
     }
 
     /// The share of the work that is done. A pair takes about as long whether or not its largest groups have been read
@@ -277,10 +218,7 @@ impl Rounds {
         let affordable =
             self.costs.affordable(self.sampling, self.named[0].pairs == self.done.pairs, capacity);
         let fits = |to: &&Extent| self.is_to_be_read(to) && self.done.span(to).len() <= affordable as usize;
-        let worth = match self.question.is_shuffled {
-            true => usize::MAX,
-            false => self.costs.waited.div_duration_f64(WAIT_FOR_A_ROUND) as usize,
-        };
+        let worth = self.costs.waited.div_duration_f64(WAIT_FOR_A_ROUND) as usize;
         self.being_read = 1 + self.named.iter().skip(1).take(worth).take_while(fits).count();
         [&self.done].into_iter().chain(self.named.range(..self.being_read)).cloned().collect()
     }
@@ -288,27 +226,34 @@ impl Rounds {
     fn commit(&mut self) {
         let to = self.named.pop_front().expect("a round was named");
         self.route.add_round(&self.done, &to);
-        self.committed += 1;
         (self.done, self.at_hand, self.is_estimated) = (to, self.at_hand - 1, false);
     }
 
-    /// A query that has read little and needs all begins again with a plain scan, if that is soon over. A second pass
-    /// is such a scan.
-    fn census(&self, capacity: Capacity) -> Option<Sampling> {
+    /// Fine slices make a small first round, but each has a cost of its own. So a query that has read little, and
+    /// needs much more, begins again: with a plain scan if it needs all and that is soon over, or else with the slices
+    /// that get it where it wants to be for least.
+    fn cheaper_way(&self, capacity: Capacity) -> Option<Sampling> {
         let (Self { question, sampling, done, wanted, costs, .. }, all) = (self, self.sampling.pairs());
+        if !question.may_begin_again() || !self.is_estimated || sampling.is_census {
+            return None;
+        }
         let census = sampling.census(question.driver_rows);
-        let may = question.is_paced() && self.is_estimated && !sampling.is_census;
-        let is_hopeless = question.waits_for_an_extreme && done.pairs > 0 && wanted.furthest() > all / 8;
         let is_soon_over = costs.of_a_scan(*sampling) <= SILENT_ROUNDS * capacity.full_round(census);
-        (may && (wanted.pairs == all || is_hopeless || self.is_focus_dear)
-            && done.pairs <= all / 4
-            && is_soon_over)
-            .then_some(census)
+        if wanted.pairs == all && done.pairs <= all / 4 && is_soon_over && !question.has_second_pass {
+            return Some(census);
+        }
+        costs.cheapest(*sampling, (done, wanted)).filter(|_| done.pairs > 0)
     }
 
-    fn begin_again(&mut self, census: Sampling) {
-        self.costs.begin_census(self.sampling, census);
-        (self.sampling, self.wanted) = (census, Extent::even(census.pairs()));
+    fn begin_again(&mut self, sampling: Sampling) {
+        let times = (self.sampling.grain / sampling.grain).max(1);
+        let is_focus_over = !self.done.ahead.is_empty() && self.wanted.ahead.is_empty();
+        self.floor =
+            if sampling.is_census { Extent::even(sampling.pairs()) } else { self.done.coarser(times) };
+        self.wanted =
+            if sampling.is_census || is_focus_over { self.floor.clone() } else { self.wanted.coarser(times) };
+        self.costs.regrain(self.sampling, sampling);
+        self.sampling = sampling;
         (self.done, self.route, self.replayed) = Default::default();
     }
 }
@@ -323,12 +268,10 @@ mod tests {
         driver_rows: 1 << 28,
         sampled_rows: 1 << 28,
         target: 0.01,
-        first_rows: 0,
+        likely_need: 0,
         max_step: None,
         is_shuffled: false,
         has_second_pass: false,
-        waits_for_an_extreme: false,
-        only_scans: false,
     };
 
     /// A cluster that reads a row in 10 ns, and a table on which ±1% takes the share `need`.
@@ -338,13 +281,12 @@ mod tests {
         threads: usize,
         waits: Duration,
         contenders: &'static [i64],
-        is_crowded: bool,
     }
 
     impl Script {
         fn new(question: Question, need: f64) -> Self {
             let rounds = Rounds::new(question, None, Route::default());
-            Self { rounds, need, threads: 64, waits: Duration::ZERO, contenders: &[], is_crowded: false }
+            Self { rounds, need, threads: 64, waits: Duration::ZERO, contenders: &[] }
         }
 
         /// Every step until an estimate is within `until`, or to the end.
@@ -371,19 +313,8 @@ mod tests {
                         let unread = |share: f64| 1.0 / share - 1.0;
                         let variance = unread(share(self.rounds.done.furthest())) / unread(self.need);
                         let error = Some(Width::plain(0.01 * variance.sqrt()));
-                        let contenders = self.contenders.iter().map(|&value| Contender {
-                            value,
-                            error,
-                            is_rival: false,
-                            share: 0.01,
-                        });
-                        let (contenders, is_crowded) = (contenders.collect(), self.is_crowded);
-                        self.rounds.estimated(&Outlook {
-                            error,
-                            error_of_rivals: error,
-                            contenders,
-                            is_crowded,
-                        });
+                        let contenders = self.contenders.iter().map(|&value| Contender { value, error });
+                        self.rounds.estimated(error, &Vec::from_iter(contenders));
                         steps.push("estimate".into());
                         if 0.01 * variance.sqrt() <= until {
                             return steps;
@@ -413,51 +344,31 @@ mod tests {
     }
 
     #[test]
-    fn a_first_round_is_as_large_as_it_is_asked_to_be() {
-        let mut script = Script::new(Question { first_rows: 1 << 21, ..LARGE }, 0.1);
-        assert_eq!(script.run(1.0), ["1/128", "estimate"]);
-        assert_eq!(script.rows_read(), f64::from(1 << 21));
+    fn one_that_is_expected_to_be_hard_begins_with_large_slices() {
+        let steps = Script::new(Question { likely_need: 1 << 26, ..LARGE }, 0.1).run(0.01);
+        assert!(steps[0] == "1/32" && !steps.contains(&"again".into()), "{steps:?}");
     }
 
     #[test]
-    fn one_that_is_harder_than_expected_reads_no_row_twice_and_little_more_than_it_needs() {
+    fn one_that_is_harder_than_expected_begins_again_with_larger_slices_and_reads_little_more_than_it_needs()
+    {
         for need in [0.03, 0.1, 0.3] {
             let mut script = Script::new(LARGE, need);
             let steps = script.run(0.01);
-            assert!(steps.len() <= 8 && !steps.contains(&"again".into()), "{steps:?}");
+            assert!(steps.len() <= 8 && steps.contains(&"again".into()), "{steps:?}");
             assert!(script.rows_read() <= 1.4 * need * LARGE.driver_rows as f64, "{steps:?}");
         }
     }
 
     #[test]
-    fn groups_that_are_too_many_to_tell_apart_get_a_few_small_rounds_first() {
-        let steps = Script { is_crowded: true, ..Script::new(LARGE, 0.3) }.run(0.01);
-        assert_eq!(Vec::from_iter(steps.iter().step_by(2).take(3)), ["1/1024", "4/1024", "16/1024"]);
-    }
-
-    #[test]
-    fn a_query_whose_rivals_are_within_the_target_too_is_settled() {
-        let width = |width| Some(Width::plain(width));
-        for (error, rivals, is_settled) in
-            [(0.0095, 0.0099, true), (0.0095, 0.011, false), (0.007, 0.011, true)]
-        {
-            let mut script = Script::new(LARGE, 0.1);
-            script.run(1.0);
-            let outlook =
-                Outlook { error: width(error), error_of_rivals: width(rivals), ..Outlook::default() };
-            assert_eq!(script.rounds.estimated(&outlook), is_settled);
-        }
-    }
-
-    #[test]
-    fn a_focused_query_reads_no_more_for_all_groups_than_its_first_round() {
+    fn a_focused_query_that_begins_again_reads_for_all_groups_and_for_its_own_in_one_round() {
         let mut script = Script { contenders: &[7], ..Script::new(LARGE, 0.1) };
         let steps = script.run(0.01);
-        assert!(steps[2..].iter().step_by(2).all(|step| step.starts_with("1+")), "{steps:?}");
+        assert!(steps[2] == "again" && steps[3].starts_with("1+"), "{steps:?}");
 
         // Another coordinator comes the same way, and estimates nothing before the end of it.
         let Rounds { sampling, route, done, .. } = script.rounds;
-        script.rounds = Rounds::new(LARGE, Some((sampling.grain, sampling.run)), route);
+        script.rounds = Rounds::new(LARGE, Some(sampling.grain), route);
         let steps = script.run(0.01);
         assert_eq!(steps.iter().position(|step| step == "estimate"), Some(steps.len() - 1));
         assert_eq!(script.rounds.done, done);
@@ -471,45 +382,17 @@ mod tests {
     }
 
     #[test]
-    fn a_focus_that_would_unpack_every_page_gives_way_to_a_plain_scan() {
-        let begins_again = |only_scans, need, contenders| {
-            let mut script = Script {
-                contenders,
-                ..Script::new(
-                    Question { only_scans, first_rows: 1 << 21, driver_rows: 1 << 24, ..LARGE },
-                    need,
-                )
-            };
-            script.run(0.01).contains(&"again".into())
-        };
-        let many: &[i64] = &[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20];
-        assert!(begins_again(true, 0.9, many));
-        assert!(
-            !begins_again(false, 0.9, many)
-                && !begins_again(true, 0.3, many)
-                && !begins_again(true, 0.9, &many[..5])
-        );
-    }
-
-    #[test]
-    fn a_second_pass_or_a_wide_extreme_waits_for_no_large_round() {
-        let mut script =
-            Script { threads: 2, ..Script::new(Question { has_second_pass: true, ..LARGE }, 1e-4) };
-        assert_eq!(script.run(0.0)[1..], ["estimate"]);
-        let mut script = Script::new(Question { waits_for_an_extreme: true, ..LARGE }, 0.3);
-        assert_eq!(script.run(0.0)[1..], ["estimate", "again", "32/32"]);
-    }
-
-    #[test]
-    fn a_long_run_to_exact_has_whole_runs_short_rounds_and_an_estimate_for_each() {
-        let question = Question { has_second_pass: true, sampled_rows: 1 << 30, ..LARGE };
-        let mut script = Script { threads: 1, ..Script::new(question, 1e-4) };
+    fn a_long_run_to_exact_has_large_slices_short_rounds_and_an_estimate_for_each() {
+        let mut script = Script { threads: 1, ..Script::new(LARGE, 1e-4) };
+        script.rounds.question.has_second_pass = true;
         let steps = script.run(0.0);
-        let ends = steps[2..].iter().step_by(2).map(|round| round.trim_end_matches("/1024").parse().unwrap());
-        let ends: Vec<u32> = ends.collect();
-        assert!(steps[1..].iter().step_by(2).all(|step| step == "estimate"), "{steps:?}");
-        assert!(ends.len() >= 5 && ends.iter().all(|end| end % 16 == 0), "{steps:?}");
-        assert!(!ends.contains(&1024), "the second pass makes the last round needless");
+        let rounds: Vec<_> = steps[3..].iter().step_by(2).collect();
+        assert!(
+            steps[2] == "again" && steps[4..].iter().step_by(2).all(|step| step == "estimate"),
+            "{steps:?}"
+        );
+        assert!(rounds.len() >= 5 && rounds.iter().all(|round| round.ends_with("/32")), "{steps:?}");
+        assert!(!steps.contains(&"32/32".into()), "the second pass makes the last round needless");
     }
 
     #[test]
@@ -529,7 +412,7 @@ mod tests {
         let question = Question { is_shuffled: true, ..LARGE };
         let mut script = Script::new(question, 0.3);
         assert!(!script.run(0.0).contains(&"again".into()));
-        script.rounds = Rounds::new(question, Some((64, 1)), Route::even(20));
+        script.rounds = Rounds::new(question, Some(64), Route::even(20));
         assert_eq!(script.run(0.01), ["21/32", "estimate"]);
     }
 }

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
+use ballpark_execute::DISAGREEMENT;
+use ballpark_execute::shuffle::DAMAGED_PARCEL;
 use ballpark_finalize::Asked;
+use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::{ExactPlan, Statement};
 use ballpark_scheduler::pool::Priority;
 use futures::FutureExt;
@@ -21,13 +24,11 @@ use super::nested::{Nested, Outer};
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
-use super::{QueryRequest, State, Technique};
+use super::waiting::ESTRANGED;
+use super::{QueryRequest, State};
 use crate::reachability::Verdict;
-use crate::stored::WishingWorkers;
 use crate::{Caller, Cancellation, Coordinator, exact};
 
-/// After so many keys of one query have turned out to repeat, no more are tried.
-const MOST_REPEATED_KEYS: usize = 3;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_WAIT: Duration = Duration::from_millis(500);
 
@@ -44,8 +45,6 @@ pub(super) struct Run {
     pub replanned: Option<Reading>,
     /// Present if this is only one block of a nested query.
     pub outer: Option<Outer>,
-    /// Shared with its blocks.
-    pub wishing: WishingWorkers,
 }
 
 pub(super) enum Ending {
@@ -64,9 +63,8 @@ enum Wanted {
 
 impl Run {
     pub fn asked(&self) -> Asked {
-        let QueryRequest { confidence, max_rows, largest, share, .. } = self.request;
-        let columns = self.request.columns.clone();
-        Asked { confidence, max_rows, largest, share, columns, interest: self.interest.lock().clone() }
+        let QueryRequest { confidence, max_rows, largest, .. } = self.request;
+        Asked { confidence, max_rows, largest, interest: self.interest.lock().clone() }
     }
 
     /// Publishes the first update.
@@ -173,41 +171,39 @@ impl Run {
             let plan = Arc::unwrap_or_clone(self.piloted(plan, &mut Analysis::default()).await?);
             return Ok(Ending::Exact(lines("plan", Statement::Online(plan).explain())));
         }
-        let (coordinator, request) = (self.coordinator.clone(), self.request.clone());
-        let search_path = self.snapshot.search_path.clone();
+        let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
         let was_dropped = AtomicBool::new(true);
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
             if !matches!(reading, Reading::Exact(plan) if !plan.wants_a_projection) {
                 let was_cancelled = was_dropped.load(Relaxed);
                 coordinator.projections.demand.note(
-                    (&request.sql, search_path, coordinator.queries.avoided_by(&request)),
+                    &sql,
                     reading.projections(),
                     analysis.cpu(),
                     was_cancelled,
                 );
             }
         });
-        let converged = self.converge_or_join_in_steps(reading, &mut analysis).await;
+        let converged = self.converge(reading, &mut analysis).await;
         was_dropped.store(false, Relaxed);
         let ending = match converged {
             Err(error) if outgrew_memory(&error) && !matches!(reading, Reading::Exact(_)) => {
-                tracing::warn!(%error, "the rounds lack memory");
                 Ending::Exact(self.start_again_exactly("it has outgrown the memory for them").await?)
             }
-            Err(error) if error.code == Code::Disagreement => {
+            Err(error) if error.code == DISAGREEMENT => {
                 tracing::error!(%error, "workers disagree");
                 Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)
             }
-            Err(error) if error.code == Code::DamagedBlock => {
-                tracing::warn!(%error, "a block failed its checksum");
+            Err(error) if error.code == DAMAGED_PARCEL => {
+                tracing::warn!(%error, "a parcel failed its checksum");
                 Ending::Exact(self.start_again_exactly("a disk damaged rows that it had spilled").await?)
             }
-            Err(error) if error.code == Code::Estranged => Ending::Exact(
+            Err(error) if error.code == ESTRANGED => Ending::Exact(
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,
             ),
             // Only a subquery beside a join can have been asked too soon, and that takes three tables.
-            Err(error) if error.code == Code::BadValue && self.publisher.latest().inputs.len() >= 3 => {
+            Err(error) if error.code == "bad_value" && self.publisher.latest().inputs.len() >= 3 => {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
                 let now = self.publisher.bookmark().asked;
                 let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot, now);
@@ -218,38 +214,13 @@ impl Run {
             }
             ending => ending?,
         };
-        self.wishing.let_finish(&self.coordinator.peers, &self.publisher.bookmark().query_id);
         if matches!(ending, Ending::Exact(_)) {
             self.note_usable(&mut analysis);
         }
         if wanted == Wanted::Answer {
             return Ok(ending);
         }
-        let costs = self.publisher.profile().lines(&self.snapshot);
-        Ok(Ending::Exact(lines("analysis", analysis.lines(costs, &ending, self.publisher.elapsed()))))
-    }
-
-    /// If a partner cannot be read as columns after all, the query is planned again. A key that repeats is found before any
-    /// estimate is shown, and only its own join becomes a step.
-    async fn converge_or_join_in_steps(
-        &mut self,
-        reading: &Reading,
-        analysis: &mut Analysis,
-    ) -> Result<Ending> {
-        let mut failures = 0;
-        while self.request.uses(Technique::JoinedColumns) {
-            let error = match self.converge(reading, analysis).await {
-                Err(error) if [Code::RepeatedKey, Code::NoRoomForAPartner].contains(&error.code) => error,
-                ending => return ending,
-            };
-            tracing::info!(%error, "planning again");
-            failures += 1;
-            if error.code == Code::NoRoomForAPartner || failures == MOST_REPEATED_KEYS {
-                self.request.without.push(Technique::JoinedColumns);
-            }
-            self.replanned = Some(self.plan_on(self.snapshot.clone()).await?);
-        }
-        self.converge(reading, analysis).await
+        Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
     }
 
     pub async fn follow(
@@ -296,26 +267,22 @@ impl Run {
         self.publisher.note_exact_only();
         let hides_rows = plan.hides_rows();
         let (progress, mut news) = watch::channel(exact::Progress::default());
-        let set_costs = self.publisher.profile().begin("the exact-only plan");
         let asker = exact::Asker::new(self.urgent.share().user(), self.urgent.age());
         let mut running =
             std::pin::pin!(exact::run(&*self.coordinator, plan, &self.snapshot, asker, &progress));
         loop {
             tokio::select! {
                 rows = &mut running => {
-                    set_costs(news.borrow().costs());
-                    let read = plan.segments.iter().flatten().map(|stored| stored.live_rows()).sum::<u64>();
+                    let read = plan.segments.iter().flatten().map(|stored| stored.info.rows).sum::<u64>();
                     if hides_rows {
                         self.publisher.count_hidden(read);
                         return rows.map_err(without_values);
                     }
                     self.publisher.count(read, 0);
-                    let repeated_keys = &self.coordinator.queries.repeated_keys;
-                    return rows.inspect_err(|error| repeated_keys.learn(error, plan.edges.iter(), &plan.inputs));
+                    return rows;
                 }
                 Ok(()) = news.changed() => {
-                    set_costs(news.borrow().costs());
-                    let exact::Progress { mut fractions, unreachable, .. } = news.borrow_and_update().clone();
+                    let exact::Progress { mut fractions, unreachable } = news.borrow_and_update().clone();
                     if hides_rows {
                         // The digits of a fraction would give away the count of rows that it is of.
                         fractions.iter_mut().for_each(|it| *it = (*it * 20.0).floor() / 20.0);
@@ -347,10 +314,7 @@ pub(super) async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
     let Some(timeout) = timeout else { return std::future::pending().await };
     tokio::time::sleep(timeout.saturating_sub(age)).await;
     let advice = "stop at an error such as 1%, raise any statement_timeout that you have SET, or ask an admin for ALTER USER ... SET statement_timeout";
-    Error::user(
-        Code::Timeout,
-        format!("the query ran for longer than its user's limit of {timeout:?}; {advice}"),
-    )
+    Error::user("timeout", format!("the query ran for longer than its user's limit of {timeout:?}; {advice}"))
 }
 
 /// All queries look at the same moments. A long queue would otherwise wake its coordinator thousands of times a second.
@@ -375,7 +339,8 @@ fn without_values(error: Error) -> Error {
 /// Whether by itself or beside other queries. The exact-only path can spill, wait for room, and do without a worker.
 fn outgrew_memory(error: &Error) -> bool {
     !error.is_transient()
-        && [Code::TooLarge, Code::Overloaded, Code::OutOfMemory, Code::TooLargeToSpill].contains(&error.code)
+        && ["too_large", "overloaded", OUT_OF_MEMORY, exact::TOO_LARGE_TO_SPILL]
+            .contains(&error.code.as_str())
 }
 
 /// Here, and not at the end of `finish`, since most queries end by being dropped.

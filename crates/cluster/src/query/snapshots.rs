@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use ballpark_catalog::{Fingerprint, Snapshot};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
 use super::resume::Bookmark;
 use crate::{Caller, Coordinator, Role};
@@ -31,14 +31,16 @@ impl Coordinator {
         if caller.role != Role::Admin && old != new {
             let message =
                 "grants have changed since this transaction's first query; run the transaction again";
-            return Err(Error::user(Code::SnapshotGone, message));
+            return Err(Error::user("snapshot_gone", message));
         }
         Ok(snapshot)
     }
 
     pub(super) async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
         let id = SnapshotId { version: bookmark.snapshot, fingerprint: bookmark.fingerprint };
-        self.snapshot_at(id).await
+        let snapshot = self.snapshot_at(id).await?;
+        let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
+        Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
     async fn snapshot_at(&self, SnapshotId { version, fingerprint }: SnapshotId) -> Result<Arc<Snapshot>> {
@@ -46,7 +48,7 @@ impl Coordinator {
         if !self.catalog.fingerprint(snapshot.version).matches(fingerprint) {
             let message =
                 format!("snapshot {} was lost with the catalog; run the query again", snapshot.version);
-            return Err(Error::user(Code::SnapshotGone, message));
+            return Err(Error::user("snapshot_gone", message));
         }
         Ok(snapshot)
     }
@@ -55,7 +57,7 @@ impl Coordinator {
         let asked = Instant::now();
         let snapshot = self.snapshot_to_read(may_leave).await?;
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
-            return Err(Error::transient(Code::NoWorkers, "no worker has joined this catalog; start one"));
+            return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
         }
         self.reserve_number(snapshot.version, asked).await;
         Ok(snapshot)

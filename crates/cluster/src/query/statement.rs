@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Change, Definition, Privilege, Projection, QUERY_HISTORY, is_staging};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{AccessChange, Change, Definition, Projection, QUERY_HISTORY, is_staging};
+use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
 use super::write::with_advice;
-use crate::access::{Quota, record_owner};
 use crate::{Caller, Cancellation, Coordinator, Role};
 
 pub(super) enum Query {
@@ -72,20 +71,10 @@ impl Query {
         }
     }
 
-    /// For each column, whether it is a plain value of the rows that have been read so far.
-    pub fn provisional_columns(&self) -> Vec<bool> {
-        match self {
-            Self::Reads { reading: Reading::Online(plan), analyze: false } => {
-                plan.finish.provisional_columns()
-            }
-            _ => vec![false; self.schema().fields().len()],
-        }
-    }
-
     pub fn aliases(&self) -> Vec<String> {
         let inputs = match self {
             Self::Answered(_) | Self::Explains(_) | Self::Writes(_) => return Vec::new(),
-            Self::Reads { reading: Reading::Online(plan), .. } => &plan.worker_plan.inputs,
+            Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
             Self::Reads { reading: Reading::Nested(plan), .. } => &plan.inputs,
             Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
         };
@@ -122,7 +111,6 @@ impl Coordinator {
             Statement::ExplainAnalyze(inner) => (*inner, true),
             other => (other, false),
         };
-        let now = self.catalog.known();
         let outcome = match statement {
             Statement::Online(plan) => {
                 return Ok(Query::Reads { reading: Reading::Online(Arc::new(plan)), analyze });
@@ -136,40 +124,20 @@ impl Coordinator {
             Statement::ExplainPiloted(plan) => return Ok(Query::Explains(plan.into())),
             Statement::Listing(rows) if !analyze => return Ok(Query::Answered(rows)),
             Statement::Write(write) if !analyze => {
-                return super::write::authorize(&write, caller, &now).map(|()| Query::Writes(write));
+                return super::write::authorize(&write, caller).map(|()| Query::Writes(write));
             }
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
-                caller.require_on(&now.access, &name, Role::Loader, "create tables")?;
-                Quota::on(&name, caller, &now).map_or(Ok(()), |quota| quota.require_room(&[], &now))?;
-                let id = id.map_or_else(|| uuid::Uuid::new_v4().to_string(), String::from);
+                caller.require(Role::Loader, "create tables")?;
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                let created =
-                    self.define_as(Change::CreateTable(table), Some(&id)).await.map_err(with_advice);
-                let made = self.catalog.referenced().table_made_by(&id);
-                if let Some(version) = made.filter(|_| created.is_ok()) {
-                    record_owner(&self.catalog, caller, &name, version).await;
-                }
-                match created {
-                    Err(error) if if_not_exists && error.code == Code::TableExists => {
-                        format!("{name} exists")
-                    }
+                match self.define_as(Change::CreateTable(table), id).await.map_err(with_advice) {
+                    Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
                     created => created.map(|_| format!("created {name}"))?,
                 }
             }
-            Statement::DropTable { name, if_exists: true }
-                if caller.role == Role::Loader && !now.tables.contains_key(&name) =>
-            {
-                self.witness_nothing().await.map(|()| format!("there is no {name}"))?
-            }
             Statement::DropTable { name, if_exists } if !analyze => {
-                match is_staging(&name) {
-                    true => caller.require_privileges(&now.access, &name, &[Privilege::Insert])?,
-                    false => caller.require_drop(&name, &now)?,
-                }
+                caller.require(if is_staging(&name) { Role::Loader } else { Role::Admin }, "drop tables")?;
                 match self.define(Change::DropTable { name: name.clone() }).await.map_err(with_advice) {
-                    Err(error) if if_exists && error.code == Code::UnknownTable => {
-                        format!("there is no {name}")
-                    }
+                    Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
             }
@@ -178,23 +146,21 @@ impl Coordinator {
                 self.define(Change::Access(change)).await.map_err(with_advice)?;
                 return Ok(Query::Answered(lines("result", ["done".into()].into_iter().chain(warnings))));
             }
-            _ => return Err(Error::user(Code::Unsupported, "EXPLAIN ANALYZE takes a SELECT")),
+            _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
         };
         Ok(Query::Answered(lines("result", [outcome])))
     }
 
     /// Grants go by name, so a misspelt REVOKE succeeds, and leaves open the table that it was meant to close.
     fn unknown_relations(&self, change: &AccessChange) -> Vec<String> {
-        let Some((relations, _)) = change.names() else { return Vec::new() };
+        let AccessChange::Grant { relations, .. } = change else { return Vec::new() };
         let known = self.catalog.known();
         let exists = |name: &String| {
             name == QUERY_HISTORY || known.tables.contains_key(name) || known.views.contains_key(name)
         };
-        let missing = relations.iter().filter_map(|name| match ballpark_catalog::schema_granted_by(name) {
-            Some(schema) => (!known.has_schema(schema)).then(|| format!("schema {schema}")),
-            None => (!exists(name)).then(|| format!("table or view {name}")),
-        });
-        missing.map(|what| format!("there is no {what}, so this holds only once there is one")).collect()
+        let warning =
+            |name| format!("there is no table or view {name}, so this holds only once there is one");
+        relations.iter().filter(|name| !exists(name)).map(warning).collect()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_execute::{Partial, Stop, Totals};
 use ballpark_finalize::{Answer, Asked, Interest};
 use ballpark_plan::OnlinePlan;
@@ -64,7 +64,7 @@ impl Refocus {
     pub async fn answer(self: Arc<Self>, interest: Option<Interest>) -> Result<Answer> {
         let pool = self.pool.clone();
         let answer = move || {
-            let (mut totals, stop) = (Totals::new(&self.plan.worker_plan)?, &|| Ok(()));
+            let (mut totals, stop) = (Totals::new(&self.plan.recipe)?, &|| Ok(()));
             totals.merge(self.totals.clone(), stop)?;
             (self.estimation)(&totals, &Asked { interest, ..self.asked.clone() }, stop)
         };
@@ -74,12 +74,12 @@ impl Refocus {
 
 /// The registry's hold on one query's focus.
 #[derive(Default)]
-pub(super) struct Steering {
+pub(super) struct Helm {
     plan: Option<Arc<OnlinePlan>>,
     pub interest: SharedInterest,
 }
 
-impl Steering {
+impl Helm {
     pub fn of(query: &Query) -> Self {
         let plan = match query {
             Query::Reads { reading: Reading::Online(plan), .. } => Some(plan.clone()),
@@ -90,9 +90,8 @@ impl Steering {
 
     pub fn turn(&self, interest: Option<Interest>) -> Result<()> {
         if let Some(interest) = &interest {
-            let no_estimates = || {
-                Error::user(Code::BadRequest, "only an estimated query with one aggregation can be focused")
-            };
+            let no_estimates =
+                || Error::user("bad_request", "only an estimated query with one aggregation can be focused");
             interest.check(&self.plan.as_ref().ok_or_else(no_estimates)?.finish)?;
         }
         *self.interest.lock() = interest;
@@ -127,7 +126,7 @@ impl Coordinator {
         }
         let others = self.others();
         let answers = join_all(others.iter().map(|other| timeout(PATIENCE, self.peers.call(other, &steer))));
-        let silent = |_| Err(Error::transient(Code::Unreachable, "a coordinator does not answer; try again"));
+        let silent = |_| Err(Error::transient("unreachable", "a coordinator does not answer; try again"));
         let mut outcome = Err(unknown_query(query_id));
         for answer in answers.await {
             match answer.unwrap_or_else(silent) {

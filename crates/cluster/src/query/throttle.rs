@@ -5,15 +5,12 @@
 //! workers answer too late, are taken for dead, and their work is done again. Stages therefore wait here, where waiting
 //! costs nothing, and the oldest query's goes first, as far as that is fair among users.
 //!
-//! A stage gives its room back as its partitions come in. In a large cluster most of a round's time is spent waiting for a
-//! few workers, and the others would otherwise be idle meanwhile.
-//!
 //! A query may stay in the background for hours. So some of those places go to the stage that has waited longest.
 //!
 //! A stage of a join on no key may itself be out for hours. While one user has half of the places taken in that way,
 //! others may have one stage each beyond them. So they may, one after another, while every stage that is out is a long one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,14 +21,11 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-/// A lane's room, in the units in which stages are weighed.
-const ROOM: usize = 1024;
-/// So many whole stages of each kind fit, however small. A few would keep the workers busy, but some may be waiting for a straggler.
+/// At 512 partitions that is a round for each of 12 queries.
+const URGENT_PARTITIONS: usize = 6144;
+const BACKGROUND_PARTITIONS: usize = 1024;
+/// Of each kind, however small. A few would keep the workers busy, but some may be waiting for a straggler.
 const MOST_STAGES: usize = 16;
-/// A background stage weighs more the more partitions it has, since its replies are large. But this many always fit.
-const FEWEST_STAGES: usize = 4;
-/// A stage keeps one part in so many of its weight until it ends.
-const KEPT: usize = 4;
 const IN_TURN_EVERY: u64 = 4;
 const LONG_STAGE: Duration = Duration::from_secs(2);
 
@@ -41,144 +35,114 @@ pub(super) struct Throttle {
 }
 
 struct Lane {
-    heaviest: usize,
+    partitions: usize,
     takes_turns: bool,
     queue: Mutex<Queue>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// These and `waiting` are by the numbers that stages get as they come.
+    /// By the number of its permit.
     out: HashMap<u64, Out>,
-    waiting: BTreeMap<u64, Waiter>,
-    /// The numbers of those that wait, in the order of service.
-    line: FairQueue<(Priority, u64), u64>,
-    arrived: u64,
     granted: u64,
+    /// In the order in which they came.
+    waiting: VecDeque<Waiter>,
 }
 
 struct Out {
     user: u32,
-    weight: usize,
+    partitions: usize,
     since: Instant,
 }
 
 struct Waiter {
     seniority: Priority,
-    weight: usize,
-    grant: oneshot::Sender<()>,
+    partitions: usize,
+    grant: oneshot::Sender<Permit>,
 }
 
-/// Room for one stage, or its place in the queue, which is given back when it is dropped.
+/// Room for one stage, which is given back when it is dropped.
 pub(super) struct Permit {
     lane: Arc<Lane>,
     number: u64,
-    /// While none of the stage is in.
-    weight: usize,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        let lane = |fewest, takes_turns| {
-            Arc::new(Lane { heaviest: ROOM / fewest, takes_turns, queue: Mutex::default() })
-        };
-        Self { urgent: lane(MOST_STAGES, false), background: lane(FEWEST_STAGES, true) }
+        let lane =
+            |partitions, takes_turns| Arc::new(Lane { partitions, takes_turns, queue: Mutex::default() });
+        Self { urgent: lane(URGENT_PARTITIONS, false), background: lane(BACKGROUND_PARTITIONS, true) }
     }
 
     /// Waits for room for a stage. `seniority` is the priority that its query had at first.
     pub async fn admit(&self, priority: Priority, seniority: Priority, partitions: usize) -> Permit {
         let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
-        let (grant, mut granted) = oneshot::channel();
-        let weight = partitions.clamp(ROOM / MOST_STAGES, lane.heaviest);
-        let number = lane.queue.lock().join(Waiter { seniority, weight, grant });
-        let permit = Permit { lane: lane.clone(), number, weight };
+        let (grant, mut permit) = oneshot::channel();
+        let partitions = partitions.clamp(lane.partitions / MOST_STAGES, lane.partitions);
+        lane.queue.lock().waiting.push_back(Waiter { seniority, partitions, grant });
         lane.grant();
-        // Stages become long, and may then be passed, without anything else happening.
-        while timeout(LONG_STAGE / 2, &mut granted).await.is_err() {
-            lane.grant();
+        loop {
+            match timeout(LONG_STAGE / 2, &mut permit).await {
+                Ok(permit) => {
+                    return permit
+                        .expect("a waiter leaves the queue only with its permit, or once it has given up");
+                }
+                Err(_) if lane.may_be_passed(&lane.queue.lock().out) => lane.grant(),
+                Err(_) => {}
+            }
         }
-        permit
     }
 }
 
 impl Lane {
-    fn grant(&self) {
-        let mut queue = self.queue.lock();
-        while let Some(number) = queue.next(self.takes_turns) {
-            let Waiter { seniority, weight, grant } = queue.leave(number).expect("only a waiter is next");
-            queue.granted += 1;
-            queue.out.insert(number, Out { user: seniority.share().user(), weight, since: Instant::now() });
-            _ = grant.send(());
+    fn grant(self: &Arc<Self>) {
+        while let Some((number, Waiter { grant, .. })) = self.next() {
+            _ = grant.send(Permit { lane: self.clone(), number });
         }
     }
-}
 
-impl Queue {
-    fn join(&mut self, waiter: Waiter) -> u64 {
-        self.arrived += 1;
-        self.line.push(waiter.seniority.share(), (waiter.seniority, self.arrived), self.arrived);
-        self.waiting.insert(self.arrived, waiter);
-        self.arrived
+    fn may_be_passed(&self, out: &HashMap<u64, Out>) -> bool {
+        let long = out.values().filter(|it| it.since.elapsed() > LONG_STAGE);
+        let by_user = long.clone().map(|it| (it.user, it.partitions)).into_grouping_map().sum();
+        let is_hogged = by_user.into_values().any(|partitions| 2 * partitions >= self.partitions);
+        let taken: usize = out.values().map(|it| it.partitions).sum();
+        is_hogged && taken < 2 * self.partitions || long.count() == out.len()
     }
 
-    fn leave(&mut self, number: u64) -> Option<Waiter> {
-        let waiter = self.waiting.remove(&number)?;
-        self.line.remove(waiter.seniority.share(), (waiter.seniority, number));
-        Some(waiter)
-    }
-
-    fn taken(&self) -> usize {
-        self.out.values().map(|it| it.weight).sum()
-    }
-
-    fn may_be_passed(&self) -> bool {
-        let now = Instant::now();
-        let long = self.out.values().filter(|it| now - it.since > LONG_STAGE);
-        let by_user = long.clone().map(|it| (it.user, it.weight)).into_grouping_map().sum();
-        let is_hogged = by_user.into_values().any(|weight| 2 * weight >= ROOM);
-        is_hogged && self.taken() < 2 * ROOM || long.count() == self.out.len()
-    }
-
-    /// The waiter that may go now.
-    fn next(&mut self, takes_turns: bool) -> Option<u64> {
-        let (&first, _) = self.waiting.first_key_value()?;
-        if self.taken() >= ROOM {
+    /// Takes room for the next waiter, if there is enough.
+    fn next(&self) -> Option<(u64, Waiter)> {
+        let Queue { out, granted, waiting } = &mut *self.queue.lock();
+        waiting.retain(|waiter| !waiter.grant.is_closed());
+        let mut line = FairQueue::default();
+        for (at, waiter) in waiting.iter().enumerate() {
+            line.push(waiter.seniority.share(), (waiter.seniority, at), at);
+        }
+        let oldest = line.pop()?;
+        let mut at =
+            if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
+        let taken: usize = out.values().map(|it| it.partitions).sum();
+        if taken + waiting[at].partitions > self.partitions {
             let has_none =
-                |waiter: &Waiter| self.out.values().all(|it| it.user != waiter.seniority.share().user());
-            let passing =
-                self.may_be_passed().then(|| self.waiting.iter().find(|(_, waiter)| has_none(waiter)));
-            passing?.map(|(&number, _)| number)
-        } else if takes_turns && (self.granted + 1).is_multiple_of(IN_TURN_EVERY) {
-            Some(first)
-        } else {
-            self.line.pop()
+                |waiter: &Waiter| out.values().all(|it| it.user != waiter.seniority.share().user());
+            at = self.may_be_passed(out).then(|| waiting.iter().position(has_none))??;
         }
-    }
-}
-
-impl Permit {
-    /// Only so many of the stage's partitions are still due.
-    pub fn shrink(&self, due: usize, all: usize) {
-        if let Some(out) = self.lane.queue.lock().out.get_mut(&self.number) {
-            out.weight = (self.weight * due / all.max(1)).max(self.weight / KEPT);
-        }
-        self.lane.grant();
+        let waiter = waiting.remove(at)?;
+        let (user, partitions) = (waiter.seniority.share().user(), waiter.partitions);
+        *granted += 1;
+        out.insert(*granted, Out { user, partitions, since: Instant::now() });
+        Some((*granted, waiter))
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut queue = self.lane.queue.lock();
-        queue.out.remove(&self.number);
-        queue.leave(self.number);
-        drop(queue);
+        self.lane.queue.lock().out.remove(&self.number);
         self.lane.grant();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
     use futures::stream::FuturesUnordered;
     use futures::{FutureExt, StreamExt};
 
@@ -190,10 +154,10 @@ mod tests {
     async fn a_stage_waits_only_for_those_of_its_own_kind() {
         let throttle = Throttle::new();
         let admit = |priority, partitions| throttle.admit(priority, Priority::FIRST, partitions);
-        let giants = join_all([GIANT; FEWEST_STAGES].map(|it| admit(Priority::Background, it))).await;
+        let giant = admit(Priority::Background, GIANT).await;
         assert!(admit(Priority::Background, 1).now_or_never().is_none());
         assert!(admit(Priority::FIRST, 512).now_or_never().is_some());
-        drop(giants);
+        drop(giant);
         assert!(admit(Priority::Background, GIANT).now_or_never().is_some());
     }
 
@@ -205,23 +169,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn stages_that_wait_for_a_few_stragglers_leave_room_for_others_but_not_without_end() {
-        let throttle = Throttle::new();
-        let admit = |_| throttle.admit(Priority::FIRST, Priority::FIRST, 1024).now_or_never();
-        let whole: Vec<_> = (0..200).map_while(admit).collect();
-        assert_eq!(whole.len(), MOST_STAGES);
-        whole.iter().for_each(|permit| permit.shrink(3, 1024));
-        let more: Vec<_> = (0..200).map_while(admit).inspect(|permit| permit.shrink(3, 1024)).collect();
-        assert_eq!(whole.len() + more.len(), KEPT * MOST_STAGES);
-    }
-
-    #[tokio::test]
     async fn the_oldest_query_goes_first_but_not_every_time() {
         let throttle = Throttle::new();
         let share = Priority::FIRST.share();
         let admit = |since| throttle.admit(Priority::Background, Priority::Urgent { since, share }, GIANT);
-        let mut out = join_all([0; FEWEST_STAGES].map(admit)).await;
-        out.pop();
         let first = admit(0).await;
         let mut waiting: FuturesUnordered<_> =
             [9, 4, 3, 2, 1].map(|since| admit(since).map(move |_| since)).into_iter().collect();

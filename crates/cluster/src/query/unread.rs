@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_exact::bytes_to_send;
 use parking_lot::Mutex;
 
@@ -79,7 +79,7 @@ impl Unread {
         }
         let what = format!("{} has {} MiB of answers here that have not been read", self.user, others >> 20);
         Err(Error::transient(
-            Code::Overloaded,
+            "overloaded",
             format!("{what}; read those or close their connections, and try again"),
         ))
     }

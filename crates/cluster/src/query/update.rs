@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_finalize::{Answer, Interest, Largest};
-use ballpark_plan::{Avoided, RepeatedKey, Source};
+use ballpark_plan::{Avoided, Source};
 use serde::{Deserialize, Serialize};
 
 use super::Unread;
 use crate::Cancellation;
-use crate::LayoutOptions;
 
 /// Reads from the JSON body of a query request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,10 +24,6 @@ pub struct QueryRequest {
     pub until: Option<f64>,
     /// The groups that must be that close.
     pub largest: Largest,
-    /// The share of those groups that is enough.
-    pub share: f64,
-    /// The names of the columns that must be that close. With none, all must.
-    pub columns: Vec<String>,
     /// How many groups an inexact update carries.
     pub max_rows: usize,
     /// The groups to put first, in place of the largest.
@@ -39,8 +34,6 @@ pub struct QueryRequest {
     pub max_step: Option<f64>,
     /// What to do without, in order to measure what it is worth. The answer is the same.
     pub without: Vec<Technique>,
-    /// Makes an INSERT, an UPDATE or a DELETE count once, however often it is sent with this id.
-    pub statement_id: Option<String>,
     /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
     #[serde(skip)]
     pub may_leave: bool,
@@ -58,13 +51,10 @@ pub enum Technique {
     Estimates,
     Focus,
     Projections,
-    JoinedColumns,
     KeyFilters,
     ParcelPacking,
     HotKeySplitting,
-    OutlierSearch,
     CachedLookups,
-    /// No plan has this shape, so doing without it changes nothing.
     SoughtLookups,
     GatheredLookups,
     PartitionedLookups,
@@ -79,15 +69,12 @@ impl Default for QueryRequest {
             seed: None,
             until: None,
             largest: Largest::default(),
-            share: 1.0,
-            columns: Vec::new(),
             max_rows: 1000,
             focus: None,
             resume: None,
             max_step: None,
             without: Vec::new(),
             may_leave: false,
-            statement_id: None,
             load_id: None,
             cancellation: None,
         }
@@ -103,30 +90,17 @@ impl QueryRequest {
         !self.without.contains(&technique)
     }
 
-    pub(super) fn avoided(&self, repeated_keys: Vec<RepeatedKey>, layout: LayoutOptions) -> Avoided {
+    pub(super) fn avoided(&self) -> Avoided {
         let source = |technique: &Technique| match technique {
             Technique::CachedLookups => Some(Source::Cached),
+            Technique::SoughtLookups => Some(Source::Sought),
             Technique::GatheredLookups => Some(Source::Gathered),
             Technique::PartitionedLookups => Some(Source::Partitioned),
             Technique::ShuffledJoins => Some(Source::Shuffled),
             _ => None,
         };
         let sources = self.without.iter().filter_map(source).collect();
-        let [estimates, joined_columns, outlier_search] =
-            [Technique::Estimates, Technique::JoinedColumns, Technique::OutlierSearch]
-                .map(|it| !self.uses(it));
-        // Seeking every key costs more than a partitioned lookup does, unless side files will take its place.
-        let side_files = layout.budget == 0.0 || !self.uses(Technique::Projections);
-        let replicas_of_over = layout.replicated_rows;
-        Avoided {
-            sources,
-            estimates,
-            outlier_search,
-            joined_columns,
-            side_files,
-            replicas_of_over,
-            repeated_keys,
-        }
+        Avoided { sources, estimates: !self.uses(Technique::Estimates) }
     }
 
     /// With no target so loose that luck would meet it.
@@ -136,24 +110,10 @@ impl QueryRequest {
     }
 
     pub(super) fn check(&self) -> Result<()> {
-        let demand = |holds: bool, rule: &str| holds.then_some(()).ok_or(Error::user(Code::BadRequest, rule));
+        let demand = |holds: bool, rule: &str| holds.then_some(()).ok_or(Error::user("bad_request", rule));
         demand(self.confidence > 0.0 && self.confidence < 1.0, "confidence must lie between 0 and 1")?;
         demand(self.until.is_none_or(|until| until > 0.0), "until must be above 0, such as 0.01 for 1%")?;
-        demand(self.share > 0.0 && self.share <= 1.0, "share must be above 0 and at most 1, such as 0.95")?;
         demand(self.max_step.is_none_or(|step| step > 0.0), "max_step must be above 0, such as 0.1")
-    }
-
-    /// A statement with no estimates is as close as anyone could ask, whatever is named.
-    pub(super) fn check_columns(&self, schema: &SchemaRef, estimated: &[bool]) -> Result<()> {
-        let names =
-            Vec::from_iter(schema.fields().iter().zip(estimated).filter(|it| *it.1).map(|it| &**it.0.name()));
-        match self.columns.iter().find(|column| !names.is_empty() && !names.contains(&column.as_str())) {
-            Some(column) => Err(Error::user(
-                Code::BadRequest,
-                format!("{column} is not one of the estimated columns, which are {}", names.join(", ")),
-            )),
-            None => Ok(()),
-        }
     }
 }
 
@@ -206,8 +166,6 @@ pub struct Update {
     pub schema: SchemaRef,
     /// For each of them, whether it has bounds until then.
     pub estimated: Vec<bool>,
-    /// For each column, whether it has no bounds and yet may change until it is exact.
-    pub provisional: Vec<bool>,
     /// Without rows before the first round. An update that repeats an answer shares its allocation.
     pub answer: Arc<Answer>,
     /// To be kept for as long as any of its rows are.
@@ -222,8 +180,6 @@ pub struct Update {
     pub hidden_rows_read: u64,
     /// Bytes of tasks, lookups and results that those slices cost the network.
     pub bytes_moved: u64,
-    /// All of a query's updates share it. Only the history of queries is told.
-    pub profile: super::Profile,
 }
 
 /// A query in progress, as an operator sees it.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Selected, Selection};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_scheduler::pool::Priority;
 use itertools::Itertools;
 use tokio::time::{MissedTickBehavior, interval_at};
@@ -21,13 +21,16 @@ use tokio::time::{MissedTickBehavior, interval_at};
 use super::online::Online;
 use super::run::Run;
 use super::throttle::Permit;
-use crate::task::{Fanout, Job, Layout, Progress, Stage, StageAccumulator};
+use crate::task::{Fanout, Harvest, Job, Layout, Progress, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 /// While its holders answer, a layout is kept for this long after the catalog has moved on.
 const LAYOUT_LASTS: Duration = Duration::from_secs(5);
 /// Longer than it takes to find that a worker is silent, or where a segment has gone.
 const MOST_DEADLOCK: Duration = Duration::from_secs(12);
+
+/// The code of the error with which a query gives up its rounds for that.
+pub(super) const ESTRANGED: &str = "estranged";
 
 /// Since when a stage has got nowhere, though all that it reads is in reach.
 #[derive(Default)]
@@ -38,10 +41,9 @@ impl Deadlock {
     pub fn note(&mut self, is_so: bool, failed: Option<Instant>) -> Result<()> {
         self.0 = is_so.then(|| self.0.unwrap_or_else(Instant::now));
         match self.0.zip(failed) {
-            Some((since, failed)) if failed > since + MOST_DEADLOCK => Err(Error::transient(
-                Code::Estranged,
-                "the workers cannot get what they need from each other",
-            )),
+            Some((since, failed)) if failed > since + MOST_DEADLOCK => {
+                Err(Error::transient(ESTRANGED, "the workers cannot get what they need from each other"))
+            }
             _ => Ok(()),
         }
     }
@@ -63,7 +65,7 @@ impl Online<'_> {
     pub async fn fan_out(
         &mut self,
         mut stage: Arc<Stage>,
-        accumulator: &StageAccumulator,
+        harvest: &Harvest,
         choose: impl Fn(Layout) -> Layout,
     ) -> Result<()> {
         let coordinator = self.run.coordinator.clone();
@@ -72,15 +74,14 @@ impl Online<'_> {
         let mut layout = choose(self.layout(&stage, LAYOUT_LASTS).await?);
         self.sources.add(&layout, &coordinator.peers);
         let dispatcher = &coordinator.queries.dispatcher;
-        coordinator.queries.stand_ins.relieve(&mut layout, &stage, dispatcher, &coordinator.catalog.known());
         let mut fanout = Fanout::new(dispatcher, &self.supplies, stage.clone(), layout.clone());
         let (mut due, mut stranded) = (BTreeSet::from_iter(layout.partitions()), Vec::new());
-        let (mut deadlock, all) = (Deadlock::default(), due.len());
+        let mut deadlock = Deadlock::default();
         let mut looks = interval_at((Instant::now() + LOOK_EVERY).into(), LOOK_EVERY);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let progress = {
-                let mut next = pin!(fanout.next(accumulator));
+                let mut next = pin!(fanout.next(harvest));
                 loop {
                     tokio::select! {
                         progress = &mut next => break progress?,
@@ -93,15 +94,13 @@ impl Online<'_> {
             };
             match progress {
                 None => {
-                    self.run.wishing.extend(accumulator.take_wishing());
                     if fanout.priority() != stage.priority {
                         self.note_turn();
                     }
                     return Ok(());
                 }
-                Some(Progress::Accumulated(partitions)) => {
-                    partitions.iter().for_each(|partition| _ = due.remove(partition));
-                    place.iter().for_each(|place| place.shrink(due.len(), all));
+                Some(Progress::Harvested(partitions)) => {
+                    due.retain(|partition| !partitions.contains(partition));
                     self.note_gathered(&stage.job, &partitions);
                     deadlock = Deadlock::default();
                 }
@@ -143,8 +142,8 @@ impl Online<'_> {
 
     /// Where a stage's segments are, as of no longer ago than `staleness`.
     async fn layout(&mut self, stage: &Arc<Stage>, staleness: Duration) -> Result<Layout> {
-        let (known, worker_plan) = (self.run.coordinator.catalog.known(), &self.plan.worker_plan);
-        let inputs = [stage.job.inputs(worker_plan), stage.job.lookups(worker_plan).collect()];
+        let (known, recipe) = (self.run.coordinator.catalog.known(), &self.plan.recipe);
+        let inputs = [stage.job.inputs(recipe), stage.job.lookups(recipe).collect()];
         let whereabouts = self.run.coordinator.whereabouts.clone();
         let version = (known.version, whereabouts.searches());
         let is_fresh = |made: &&Made| made.version == version || made.at.elapsed() < staleness;

@@ -1,7 +1,7 @@
 //! Gets one stage done over some partitions: directly in a small cluster, through a merge tree in a large one.
 //!
-//! The tree is the same code twice. Some workers and the partitions that they read form a [`Branch`], which is sent as
-//! one task to one of them, and that node fans it out again and merges the replies. A merging node keeps
+//! The tree is the same code twice. Neighbouring partitions form a *branch*, which is sent as one task to
+//! any of their holders, and that node fans it out again and merges the replies. A merging node keeps
 //! nothing, so its loss is a failed task like any other. Partitions that it cannot reach come back named,
 //! and are then asked for directly, for as long as it takes.
 
@@ -9,10 +9,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
-use ballpark_scheduler::cost::Cost;
+use ballpark_error::{Error, Result};
 use ballpark_scheduler::pool::{Pool, Priority};
-use ballpark_scheduler::scatter::{Address, Event, Scatter, Scheduler, TASK_COST, Work};
+use ballpark_scheduler::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,17 +20,11 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::tree::{self, Branch};
-use super::{Done, Layout, Memory, Reply, Stage, StageAccumulator, Supply, Task, size};
+use super::{Done, Harvest, Layout, Memory, Reply, Stage, Supply, Task, size};
 
 /// With more workers than this to talk to, and more partitions, a node delegates.
 const MAX_CHILDREN: usize = 32;
-/// So many of a branch's workers take turns to merge it. Each must connect to the rest, and learn who is slow.
-const MERGERS: usize = 3;
-/// What a partition adds to a task, however few of its rows are read.
-const LEAST_COST: Duration = Duration::from_micros(250);
-/// And what each of its segments adds to that. It also keeps a task from holding very many open.
-const SEGMENT_COST: Duration = Duration::from_micros(10);
+const LEAST_BRANCH: usize = 16;
 
 /// A branch is given time for its own hedges to work, since hedging it repeats all of its tasks.
 const PATIENCE: f64 = 2.0;
@@ -41,20 +34,20 @@ const BRANCH_PATIENCE: f64 = 4.0;
 #[derive(Clone)]
 pub struct Dispatcher {
     pub peers: Peers,
-    pub scheduler: Arc<Scheduler>,
+    pub crew: Arc<Crew>,
     pub pool: Arc<Pool>,
     pub memory: Arc<Memory>,
 }
 
 impl Dispatcher {
-    pub fn new(peers: &Peers, scheduler: Scheduler, threads: usize, memory: Memory) -> Self {
+    pub fn new(peers: &Peers, crew: Crew, threads: usize, memory: Memory) -> Self {
         let pool = Arc::new(Pool::new(threads));
-        Self { peers: peers.clone(), scheduler: Arc::new(scheduler), pool, memory: Arc::new(memory) }
+        Self { peers: peers.clone(), crew: Arc::new(crew), pool, memory: Arc::new(memory) }
     }
 
     /// Whether a worker is silent, or has lately been far slower than the others.
     pub fn is_ailing(&self, worker: &Address) -> bool {
-        self.scheduler.is_shunned(worker) || self.peers.is_silent(worker)
+        self.crew.is_shunned(worker) || self.peers.is_silent(worker)
     }
 }
 
@@ -83,8 +76,8 @@ impl Supplies {
 }
 
 pub enum Progress {
-    /// These partitions are now in the accumulator.
-    Accumulated(Vec<u32>),
+    /// These partitions are now in the harvest.
+    Harvested(Vec<u32>),
     /// The partitions that no worker can be asked for. Repeated while there are any.
     Unreachable(Vec<u32>),
 }
@@ -99,42 +92,13 @@ pub struct Fanout {
 impl Fanout {
     pub fn new(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, stage: Arc<Stage>, layout: Layout) -> Self {
         let partitions = layout.partitions();
-        let role = if partitions.len() > MAX_CHILDREN && layout.workers().nth(MAX_CHILDREN).is_some() {
-            let holders = partitions.into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
-            Role::Root(tree::branches(&holders, |worker| dispatcher.is_ailing(worker)))
-        } else {
-            Role::Direct
-        };
-        Self::in_role(role, dispatcher, supplies, stage, layout)
-    }
-
-    /// For the node that has been sent a branch.
-    pub(super) fn of_branch(
-        dispatcher: &Dispatcher,
-        supplies: &Arc<Supplies>,
-        stage: Arc<Stage>,
-        layout: Layout,
-    ) -> Self {
-        Self::in_role(Role::Merger, dispatcher, supplies, stage, layout)
-    }
-
-    fn in_role(
-        role: Role,
-        dispatcher: &Dispatcher,
-        supplies: &Arc<Supplies>,
-        stage: Arc<Stage>,
-        layout: Layout,
-    ) -> Self {
-        let items = match &role {
-            Role::Root(branches) => {
-                branches.iter().map(|it| it.readers.iter().map(|it| it.0).collect()).collect()
-            }
-            Role::Direct | Role::Merger => layout.partitions().into_iter().map(|it| vec![it]).collect(),
-        };
+        let delegate = partitions.len() > MAX_CHILDREN && layout.workers().count() > MAX_CHILDREN;
+        let width = if delegate { partitions.len().div_ceil(MAX_CHILDREN).max(LEAST_BRANCH) } else { 1 };
+        let items = partitions.chunks(width).map(<[u32]>::to_vec).collect();
         let (dispatcher, supplies) = (dispatcher.clone(), supplies.clone());
-        let scheduler = dispatcher.scheduler.clone();
-        let assignment = Assignment { dispatcher, supplies, stage, layout, items, role };
-        Self { scatter: Scatter::new(&scheduler, assignment), missing: Vec::new() }
+        let crew = dispatcher.crew.clone();
+        let assignment = Assignment { dispatcher, supplies, stage, layout, items, delegate };
+        Self { scatter: Scatter::new(&crew, assignment), missing: Vec::new() }
     }
 
     /// Its stage's, until that has starved and taken a turn.
@@ -152,16 +116,16 @@ impl Fanout {
         self.scatter.work.layout = layout;
     }
 
-    /// `None` once every partition is in `accumulator`, once each.
-    pub async fn next(&mut self, accumulator: &StageAccumulator) -> Result<Option<Progress>> {
+    /// `None` once every partition is in `harvest`, once each.
+    pub async fn next(&mut self, harvest: &Harvest) -> Result<Option<Progress>> {
         loop {
             match self.scatter.next().await? {
                 Some(Event::Reply { items, reply }) => {
                     let mut partitions = self.scatter.work.partitions(&items);
                     partitions.retain(|partition| !reply.missing.contains(partition));
                     self.missing.extend(&reply.missing);
-                    accumulator.add(reply, self.scatter.work.stage.priority).await?;
-                    return Ok(Some(Progress::Accumulated(partitions)));
+                    harvest.add(reply, self.scatter.work.stage.priority).await?;
+                    return Ok(Some(Progress::Harvested(partitions)));
                 }
                 Some(Event::Stranded(items)) => {
                     return Ok(Some(Progress::Unreachable(self.scatter.work.partitions(&items))));
@@ -169,8 +133,8 @@ impl Fanout {
                 None if self.missing.is_empty() => return Ok(None),
                 None => {
                     let items = self.missing.drain(..).map(|partition| vec![partition]).collect();
-                    let direct = Assignment { items, role: Role::Direct, ..self.scatter.work.clone() };
-                    self.scatter = Scatter::new(&direct.dispatcher.scheduler.clone(), direct);
+                    let direct = Assignment { items, delegate: false, ..self.scatter.work.clone() };
+                    self.scatter = Scatter::new(&direct.dispatcher.crew.clone(), direct);
                 }
             }
         }
@@ -183,25 +147,12 @@ struct Assignment {
     supplies: Arc<Supplies>,
     stage: Arc<Stage>,
     layout: Layout,
-    /// The partitions of each branch at the root, or else single partitions.
+    /// Branches if `delegate`, or else single partitions.
     items: Vec<Vec<u32>>,
-    role: Role,
-}
-
-#[derive(Clone)]
-enum Role {
-    /// It asks the holders itself, and sees all that it has sent them.
-    Direct,
-    Root(Vec<Branch>),
-    /// It asks the readers that the root has chosen.
-    Merger,
+    delegate: bool,
 }
 
 impl Assignment {
-    fn delegates(&self) -> bool {
-        matches!(self.role, Role::Root(_))
-    }
-
     fn partitions(&self, items: &[usize]) -> Vec<u32> {
         items.iter().flat_map(|&item| &self.items[item]).copied().sorted().collect()
     }
@@ -227,48 +178,34 @@ impl Work for Assignment {
         let cost = |partitions: &Vec<u32>| {
             let rows = partitions.iter().map(|&partition| self.layout.rows(partition)).max().unwrap_or(0);
             let cost = Duration::from_secs_f64(rows as f64 * self.stage.cost_per_row);
-            let least = LEAST_COST + SEGMENT_COST * self.layout.segments(partitions[0]) as u32;
-            cost.max(if self.delegates() { TASK_COST } else { least })
+            if self.delegate { cost.max(TASK_COST) } else { cost }
         };
         self.items.iter().map(cost).collect()
     }
 
     fn task_cost(&self) -> Duration {
-        if self.delegates() { TASK_COST } else { self.stage.task_cost }
+        if self.delegate { TASK_COST } else { self.stage.task_cost }
     }
 
     fn patience(&self) -> f64 {
-        if self.delegates() { BRANCH_PATIENCE } else { PATIENCE }
+        if self.delegate { BRANCH_PATIENCE } else { PATIENCE }
     }
 
     fn is_disk_bound(&self) -> bool {
         self.stage.is_disk_bound
     }
 
-    fn wait_for_room(&self) -> Duration {
-        self.stage.wait_for_room
-    }
-
-    fn is_in_order(&self) -> bool {
-        matches!(self.role, Role::Merger)
-    }
-
-    /// A branch goes to the first few of its workers. If all those are out of reach, any holder of its partitions will do.
+    /// A branch goes to the holders of its first partition that has any, so that the same few nodes
+    /// merge it every time, and keep their connections and their knowledge of who is slow.
     fn holders(&self, item: usize) -> Vec<Address> {
         let reachable = |address: &str| !self.dispatcher.peers.is_silent(address);
-        let holders =
-            self.items[item].iter().flat_map(|&partition| self.layout.holders(partition, reachable));
-        let Role::Root(branches) = &self.role else { return holders.collect() };
-        let own = branches[item].workers.iter().filter(|worker| reachable(worker)).cloned();
-        own.chain(holders).unique().take(MERGERS).collect()
+        let holders = self.items[item].iter().map(|&partition| self.layout.holders(partition, reachable));
+        holders.into_iter().find(|holders| !holders.is_empty()).unwrap_or_default()
     }
 
     fn attempt(&self, worker: &Address, items: &[usize]) -> BoxFuture<'static, Result<Done>> {
-        let layout = match (&self.role, items) {
-            (Role::Root(branches), &[item]) => self.layout.of_branch(&branches[item]),
-            _ => self.layout.narrowed(self.partitions(items)),
-        };
-        let task = Task { stage: self.stage.clone(), layout, delegate: self.delegates() };
+        let layout = self.layout.narrowed(self.partitions(items));
+        let task = Task { stage: self.stage.clone(), layout, delegate: self.delegate };
         send(self.dispatcher.clone(), self.supplies.clone(), worker.clone(), task).boxed()
     }
 }
@@ -281,17 +218,16 @@ pub(super) async fn send(
 ) -> Result<Done> {
     let Task { stage, layout, delegate } = task;
     let (mut task, mut bytes_moved) = (Task { stage, layout: layout.abridged(), delegate }, 0);
-    for _ in 0..task.stage.worker_plan.lookups.len() + 2 {
+    for _ in 0..task.stage.recipe.lookups.len() + 2 {
         let asked = Instant::now();
         let make_room = |bytes| dispatcher.memory.receive(task.stage.run, bytes);
         let (reply, arrival) = dispatcher.peers.run_with_room(&worker, &task, make_room).await?;
         bytes_moved += size(&task) + size(&reply);
         match reply {
             Reply::Done(mut done) => {
-                dispatcher.scheduler.set_threads(&worker, done.threads);
-                done.ailing.iter().for_each(|worker| dispatcher.scheduler.hear_ill_of(worker));
+                dispatcher.crew.set_threads(&worker, done.threads);
+                done.ailing.iter().for_each(|worker| dispatcher.crew.hear_ill_of(worker));
                 done.effort.bytes_moved += bytes_moved;
-                done.costs.add(&worker, Cost { bytes_moved, ..Cost::default() });
                 return Ok(Done { _arrival: Some(arrival), ..done });
             }
             Reply::LacksLayout => task.layout = layout.clone(),
@@ -312,7 +248,7 @@ pub(super) async fn send(
         }
     }
     Err(Error::transient(
-        Code::Overloaded,
+        "overloaded",
         format!("the worker at {worker} has no room for this query's lookups"),
     ))
 }

@@ -12,10 +12,10 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use ballpark_catalog::{Located, SegmentSpec, Selected, Snapshot, Stored};
-use ballpark_plan::{OnlinePlan, Source, Way, WorkerPlan};
+use ballpark_catalog::{Selected, Snapshot, Stored};
+use ballpark_plan::{OnlinePlan, Recipe, Source};
 use ballpark_scheduler::scatter::Address;
-use ballpark_storage::{PartitionId, SegmentVersion};
+use ballpark_storage::{PartitionId, SegmentId};
 use itertools::{Itertools, chain};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -23,9 +23,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Job;
-use super::tree::Branch;
-use crate::copies::{Wanted, Whereabouts};
-use crate::seek::{self, Holdings};
+use crate::copies::Whereabouts;
 
 /// A worker is asked for a partition only if it holds this much of what the best reachable one does.
 /// It fetches the rest.
@@ -51,10 +49,6 @@ pub struct Layout {
     spanning: Vec<(Range<u32>, Arc<Lot>)>,
     /// Partitions with no rows are left out.
     shares: BTreeMap<u32, Arc<Share>>,
-    /// Those, in order, if some input is read where it lies.
-    idle: Arc<[u32]>,
-    /// In a branch of a merge tree, the holder that should read each partition.
-    readers: BTreeMap<u32, Address>,
 }
 
 /// Segments of one input that follow each other and have the same holders.
@@ -62,47 +56,35 @@ pub struct Layout {
 pub struct Lot {
     pub input: usize,
     partition: Option<PartitionId>,
-    /// It is of a partitioned lookup or a stored edge's partner, and so is read where it lies.
+    /// It is of a partitioned lookup, and so is read where it lies.
     is_remote: bool,
     /// Those that the query rules out too, so that it is the same list whatever the literals.
-    specs: Arc<[SegmentSpec]>,
+    ids: Arc<[SegmentId]>,
     /// Stands for those, if they are many.
     digest: Option<u128>,
     /// The stretches of them that are read.
     kept: Vec<Range<usize>>,
     pub holders: Vec<String>,
-    /// Those of the segments that are read.
-    mask_files: Vec<Located>,
-    /// Those that are read, and are not deleted.
     rows: u64,
 }
 
 impl Lot {
-    pub fn segments(&self) -> impl Iterator<Item = &SegmentSpec> {
-        self.kept.iter().flat_map(|stretch| &self.specs[stretch.clone()])
-    }
-
-    pub(crate) fn wanted(&self) -> impl Iterator<Item = Wanted<'_>> {
-        self.segments().map(|spec| Wanted { spec, holders: &self.holders, mask_files: &self.mask_files })
-    }
-
-    /// The holders of its segments, and those of each of their mask files.
-    fn holdings(&self) -> impl Iterator<Item = &[String]> {
-        self.mask_files.iter().map(|file| &file.holders[..]).chain([&self.holders[..]])
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.kept.iter().flat_map(|stretch| &self.ids[stretch.clone()]).copied()
     }
 }
 
 impl Hash for Lot {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let Self { input, partition, is_remote, specs, digest, kept, holders, mask_files, rows } = self;
-        (input, partition, is_remote, digest.ok_or(specs), kept, holders, mask_files, rows).hash(hasher);
+        let Self { input, partition, is_remote, ids, digest, kept, holders, rows } = self;
+        (input, partition, is_remote, digest.ok_or(ids), kept, holders, rows).hash(hasher);
     }
 }
 
 /// What a worker has been told, by digest.
 pub struct Digests {
     lookups: Cache<u128, Arc<[Lot]>>,
-    lots: Cache<u128, Arc<[SegmentSpec]>>,
+    lots: Cache<u128, Arc<[SegmentId]>>,
 }
 
 impl Default for Digests {
@@ -113,7 +95,7 @@ impl Default for Digests {
                 .eviction_policy(EvictionPolicy::lru())
                 .max_capacity(KNOWN_LOOKUPS)
                 .build(),
-            lots: lots.weigher(|_, segments: &Arc<[SegmentSpec]>| segments.len() as u32).build(),
+            lots: lots.weigher(|_, segments: &Arc<[SegmentId]>| segments.len() as u32).build(),
         }
     }
 }
@@ -159,34 +141,30 @@ impl Share {
 impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot, whereabouts: &Whereabouts) -> Self {
         let lots = |input| lots(plan, input, newest, whereabouts);
-        let lookups = job.lookups(&plan.worker_plan).map(|lookup| &plan.worker_plan.lookups[lookup]);
+        let lookups = job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]);
         let lookups: Arc<[Lot]> = lookups
             .filter(|lookup| lookup.source != Source::Gathered)
             .flat_map(|lookup| {
                 let is_remote = lookup.source == Source::Partitioned;
                 lookup.rows.aligned_inputs().into_iter().map(move |input| (input, is_remote))
             })
-            .chain(job.partners(&plan.worker_plan).into_iter().map(|input| (input, false)))
-            .chain(job.partners_by(Way::Stored, &plan.worker_plan).into_iter().map(|input| (input, true)))
             .unique()
             .flat_map(|(input, is_remote)| lots(input).map(move |lot| Lot { is_remote, ..lot }))
             .collect();
         let digest = (lookups.len() > FEW_LOTS).then(|| digest(&lookups));
-        let read = job.inputs(&plan.worker_plan).into_iter().flat_map(lots);
+        let read = job.inputs(&plan.recipe).into_iter().flat_map(lots);
         Self {
-            tables: tables_of(&plan.worker_plan),
+            tables: tables_of(&plan.recipe),
             digest,
             lookups,
             spanning: Vec::new(),
             shares: BTreeMap::new(),
-            idle: Arc::default(),
-            readers: BTreeMap::new(),
         }
-        .reading(read, plan.worker_plan.partitions)
+        .reading(read, plan.recipe.partitions)
     }
 
-    pub fn is_for(&self, worker_plan: &WorkerPlan) -> bool {
-        self.tables == tables_of(worker_plan)
+    pub fn is_for(&self, recipe: &Recipe) -> bool {
+        self.tables == tables_of(recipe)
     }
 
     /// With no partitions.
@@ -214,14 +192,11 @@ impl Layout {
                 spanning.push((spanned, Arc::new(lot)));
             }
         }
-        let has_remote = self.lookups.iter().any(|lot| lot.is_remote);
         Self {
             tables: self.tables,
             lookups: self.lookups.clone(),
             digest: self.digest,
-            idle: (0..partitions).filter(|partition| has_remote && !shares.contains_key(partition)).collect(),
             spanning,
-            readers: BTreeMap::new(),
             shares: shares.into_iter().map(|(partition, share)| (partition, Arc::new(share))).collect(),
         }
     }
@@ -230,14 +205,14 @@ impl Layout {
     pub fn abridged(&self) -> Self {
         let lookups = if self.digest.is_some() { Arc::default() } else { self.lookups.clone() };
         let mut abridged = Self { lookups, ..self.clone() };
-        abridged.long_lots().for_each(|lot| lot.specs = Arc::default());
+        abridged.long_lots().for_each(|lot| lot.ids = Arc::default());
         abridged
     }
 
     /// Undoes [`Self::abridged`], or else remembers what the digests stand for. False if one is not known.
     pub fn complete(&mut self, known: &Digests) -> bool {
         complete(&mut self.lookups, self.digest, &known.lookups)
-            && self.long_lots().all(|lot| complete(&mut lot.specs, lot.digest, &known.lots))
+            && self.long_lots().all(|lot| complete(&mut lot.ids, lot.digest, &known.lots))
     }
 
     fn long_lots(&mut self) -> impl Iterator<Item = &mut Lot> {
@@ -256,33 +231,7 @@ impl Layout {
             lookups: self.lookups.clone(),
             digest: self.digest,
             spanning: spanning.cloned().collect(),
-            idle: self.idle.clone(),
-            readers: BTreeMap::new(),
             shares,
-        }
-    }
-
-    /// What the node that merges a branch is sent.
-    pub(super) fn of_branch(&self, Branch { readers, .. }: &Branch) -> Self {
-        let named = readers.iter().filter_map(|(partition, reader)| Some((*partition, reader.clone()?)));
-        Self { readers: named.collect(), ..self.narrowed(readers.iter().map(|&(partition, _)| partition)) }
-    }
-
-    /// The files that only this partition's tasks read.
-    pub(crate) fn files_of(&self, partition: u32) -> Vec<Located> {
-        let files = |lot: &Lot| {
-            let segments = lot.segments().map(|spec| Located { id: spec.id(), holders: lot.holders.clone() });
-            segments.chain(lot.mask_files.iter().cloned()).collect_vec()
-        };
-        self.shares[&partition].lots.iter().flat_map(files).collect()
-    }
-
-    /// Counts a worker that has those files in its cache among the partition's holders.
-    pub(crate) fn add_stand_in(&mut self, partition: u32, worker: Address) {
-        if let Some(Share { holders, .. }) = self.shares.get_mut(&partition).map(Arc::make_mut) {
-            let most = holders.iter().map(|&(_, held)| held).max().unwrap_or(0);
-            holders.retain(|(holder, _)| *holder != worker);
-            holders.push((worker, most));
         }
     }
 
@@ -301,32 +250,8 @@ impl Layout {
         self.shares.keys().copied().collect()
     }
 
-    /// Each of its partitions, and those with no rows that follow it. So a stage's tasks have all of so many between them.
-    pub fn partitions_and_idle(&self, partitions: u32) -> Vec<u32> {
-        let next = |partition: &u32| {
-            Some((partition + 1) % partitions).filter(|it| self.idle.binary_search(it).is_ok())
-        };
-        self.shares.keys().flat_map(|&first| std::iter::successors(Some(first), next)).collect()
-    }
-
-    /// Of a stored edge's partner.
-    pub(crate) fn holdings_of(&self, input: usize) -> Holdings {
-        let lots = self.lots_of(input).map(|lot| seek::Lot {
-            partition: lot.partition,
-            holders: lot.holders.clone(),
-            segments: lot.segments().cloned().collect(),
-            mask_files: lot.mask_files.clone(),
-        });
-        Holdings(lots.collect())
-    }
-
     pub fn rows(&self, partition: u32) -> u64 {
         self.shares[&partition].rows
-    }
-
-    /// How many segments only this partition's tasks read.
-    pub fn segments(&self, partition: u32) -> usize {
-        self.shares[&partition].lots.iter().flat_map(|lot| &lot.kept).map(Range::len).sum()
     }
 
     /// Those that a task opens.
@@ -342,9 +267,9 @@ impl Layout {
     }
 
     /// How many rows of an input the lookups read, and in which segments.
-    pub fn looked_up(&self, input: usize) -> (u64, Vec<SegmentVersion>) {
+    pub fn looked_up(&self, input: usize) -> (u64, Vec<SegmentId>) {
         let lots = || self.lookups.iter().filter(|lot| lot.input == input);
-        (lots().map(|lot| lot.rows).sum(), lots().flat_map(Lot::segments).map(|spec| spec.version).collect())
+        (lots().map(|lot| lot.rows).sum(), lots().flat_map(Lot::segments).collect())
     }
 
     /// Each holder of any partition, once.
@@ -352,16 +277,15 @@ impl Layout {
         self.shares.values().flat_map(|share| &share.holders).map(|(address, _)| address).unique()
     }
 
-    /// For each lot, the lookups' too, and for each mask file, its holders.
+    /// For each lot, the lookups' too, its holders.
     pub fn holdings(&self) -> impl Iterator<Item = &[String]> {
-        self.lots().chain(&*self.lookups).flat_map(Lot::holdings)
+        self.lots().chain(&*self.lookups).map(|lot| &lot.holders[..])
     }
 
     /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be
     /// asked for such a partition, and may have a cached copy, but more likely it waits in vain to fetch one.
     pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {
-        let is_lost =
-            |lot: &Lot| !lot.holdings().all(|holders| holders.iter().any(|holder| reachable(holder)));
+        let is_lost = |lot: &Lot| !lot.holders.iter().any(|holder| reachable(holder));
         let all = self.lookups.iter().any(is_lost);
         let spanned =
             self.spanning.iter().filter(|(_, lot)| is_lost(lot)).map(|(spanned, _)| spanned).collect_vec();
@@ -371,14 +295,13 @@ impl Layout {
         shares.map(|(&partition, _)| partition).collect()
     }
 
-    /// The workers worth asking for a partition, among those that are `reachable`. Its reader is first, if it has one.
+    /// The workers worth asking for a partition, among those that are `reachable`.
     pub fn holders(&self, partition: u32, reachable: impl Fn(&str) -> bool) -> Vec<Address> {
         let holders = self.shares[&partition].holders.iter();
         let holders: Vec<_> = holders.filter(|(address, _)| reachable(address)).collect();
         let enough = holders.iter().map(|(_, held)| *held).max().unwrap_or(0) as f64 * WELL_STOCKED;
         let stocked = holders.into_iter().filter(|(_, held)| *held as f64 >= enough);
-        let reader = self.readers.get(&partition);
-        stocked.map(|(address, _)| address.clone()).sorted_by_key(|address| Some(address) != reader).collect()
+        stocked.map(|(address, _)| address.clone()).collect()
     }
 }
 
@@ -389,7 +312,7 @@ fn lots<'a>(
     newest: &'a Snapshot,
     whereabouts: &'a Whereabouts,
 ) -> impl Iterator<Item = Lot> + 'a {
-    let table = newest.stored_table(&plan.worker_plan.inputs[input].table).map(|table| &table.segments);
+    let table = newest.stored_table(&plan.recipe.inputs[input].table).map(|table| &table.segments);
     plan.segments[input].lists().iter().flat_map(move |selected| {
         let Selected { partition, list, kept, .. } = selected;
         let held = if table.is_some_and(|table| table.still_has(selected)) {
@@ -398,24 +321,19 @@ fn lots<'a>(
             let located = list.segments().iter().map(|old| whereabouts.of(old, newest)).collect_vec();
             Arc::new(by_holders(located.iter().collect()))
         };
-        let lot = |Held { places, specs, digest, names, masked }: &Held| {
+        let lot = |Held { places, ids, digest, names }: &Held| {
             let clipped = kept.iter().map(|it| it.start.max(places.start)..it.end.min(places.end));
             let kept = clipped.filter(|it| !it.is_empty()).collect_vec();
             let workers = names.iter().filter_map(|name| newest.workers.get(name));
-            let is_kept = |(at, _): &&(usize, _)| kept.iter().any(|stretch| stretch.contains(at));
             (!kept.is_empty()).then(|| Lot {
                 input,
                 partition: *partition,
                 is_remote: false,
-                specs: specs.clone(),
+                ids: ids.clone(),
                 digest: *digest,
                 holders: workers.map(|worker| worker.address.clone()).collect(),
-                mask_files: Located::masks_of(
-                    masked.iter().filter(is_kept).map(|(_, stored)| &**stored),
-                    newest,
-                ),
                 rows: list.rows(&kept),
-                kept: kept.iter().map(|it| it.start - places.start..it.end - places.start).collect(),
+                kept: kept.into_iter().map(|it| it.start - places.start..it.end - places.start).collect(),
             })
         };
         held.iter().filter_map(lot).collect_vec()
@@ -425,28 +343,24 @@ fn lots<'a>(
 /// What a list of segments remembers of one of its lots, for any query.
 struct Held {
     places: Range<usize>,
-    specs: Arc<[SegmentSpec]>,
+    ids: Arc<[SegmentId]>,
     digest: Option<u128>,
     names: Vec<String>,
-    /// The segments that have deleted rows, each with its place.
-    masked: Vec<(usize, Arc<Stored>)>,
 }
 
 fn by_holders(segments: Vec<&Arc<Stored>>) -> Vec<Held> {
     let mut end = 0;
     let held = |alike: &[&Arc<Stored>]| {
-        let specs: Arc<[_]> = alike.iter().map(|stored| SegmentSpec::of(stored)).collect();
-        let masked = (end..).zip(alike).filter(|(_, stored)| !stored.mask.is_empty());
-        let masked = masked.map(|(at, stored)| (at, Arc::clone(stored))).collect();
-        end += specs.len();
-        let digest = (specs.len() > FEW_SEGMENTS).then(|| digest(&specs));
-        Held { places: end - specs.len()..end, specs, digest, names: alike[0].holders.clone(), masked }
+        let ids: Arc<[_]> = alike.iter().map(|stored| stored.info.id).collect();
+        end += ids.len();
+        let digest = (ids.len() > FEW_SEGMENTS).then(|| digest(&ids));
+        Held { places: end - ids.len()..end, ids, digest, names: alike[0].holders.clone() }
     };
     segments.chunk_by(|a, b| a.has_holders_of(b)).map(held).collect()
 }
 
-fn tables_of(worker_plan: &WorkerPlan) -> u128 {
-    digest(&worker_plan.inputs.iter().map(|input| (input.edition, worker_plan.partitions)).collect_vec())
+fn tables_of(recipe: &Recipe) -> u128 {
+    digest(&recipe.inputs.iter().map(|input| (input.edition, recipe.partitions)).collect_vec())
 }
 
 fn digest(list: &[impl Hash]) -> u128 {
@@ -457,38 +371,27 @@ fn digest(list: &[impl Hash]) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use ballpark_storage::SegmentId;
-
     use super::*;
     use crate::task::size;
 
     /// It reads all but the first of so many segments.
     fn layout(segments: usize) -> Layout {
-        let specs: Arc<[_]> = (0..segments).map(|_| SegmentSpec::whole(SegmentId::random())).collect();
+        let ids: Arc<[_]> = (0..segments).map(|_| SegmentId::random()).collect();
         let (digest, kept) =
-            ((segments > FEW_SEGMENTS).then(|| digest(&specs)), Vec::from_iter(Some(1..segments)));
+            ((segments > FEW_SEGMENTS).then(|| digest(&ids)), Vec::from_iter(Some(1..segments)));
         let lot = Lot {
             input: 0,
             partition: None,
             is_remote: false,
-            specs,
+            ids,
             digest,
             kept,
             holders: Vec::new(),
-            mask_files: Vec::new(),
             rows: 0,
         };
         let share = Share { lots: vec![lot], ..Share::default() };
-        let (lookups, spanning, idle, readers) = Default::default();
-        Layout {
-            tables: 0,
-            lookups,
-            digest: None,
-            spanning,
-            idle,
-            readers,
-            shares: [(0, Arc::new(share))].into(),
-        }
+        let (lookups, spanning) = Default::default();
+        Layout { tables: 0, lookups, digest: None, spanning, shares: [(0, Arc::new(share))].into() }
     }
 
     #[test]

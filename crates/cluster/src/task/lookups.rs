@@ -96,7 +96,8 @@ impl Tasks {
             let index = match pieces {
                 Some(pieces) => program.prepare_gathered(lookup, &pieces, &stop)?,
                 None => {
-                    let index = program.prepare_cached(lookup, &segments, &stop)?;
+                    let others: Vec<_> = kept.iter().map(|(_, index)| index).collect();
+                    let index = program.prepare_cached(lookup, &segments, &others, &stop)?;
                     kept.insert(key, index.clone());
                     index
                 }

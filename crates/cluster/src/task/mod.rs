@@ -6,14 +6,12 @@
 //! the rows of gathered lookups, and a long list of a lookup's segments. A worker that lacks either says so, and is
 //! supplied once.
 
-mod accumulator;
 mod fanout;
+mod harvest;
 mod layout;
 mod lookups;
-pub(crate) mod meetings;
 mod partitioned;
-mod tree;
-mod widen;
+pub mod shuffle;
 mod worker;
 
 use std::sync::Arc;
@@ -21,33 +19,30 @@ use std::time::Duration;
 
 use ballpark_estimate::Sampling;
 use ballpark_execute::{Extent, Partial};
-use ballpark_plan::{PilotScan, Source, Way, WorkerPlan};
-use ballpark_scheduler::cost::Costs;
+use ballpark_plan::{PilotScan, Recipe, Source};
 use ballpark_scheduler::fairness::Share;
 use ballpark_scheduler::pool::Priority;
 use ballpark_scheduler::scatter::Address;
-use ballpark_shuffle::protocol::{Findings, ShuffleTask, Traffic, Usage};
 use ballpark_transport::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use self::accumulator::Arrival;
-pub use self::accumulator::{Memory, StageAccumulator};
 pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
+use self::harvest::Arrival;
+pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
 use self::partitioned::Range;
-pub(crate) use self::widen::widen_one;
+use self::shuffle::{Errand, Findings, Traffic};
 pub(crate) use self::worker::thread_time;
 pub use self::worker::{Tasks, routes};
-use crate::stored::Terms;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stage {
     /// For logs. A resumed query keeps its id, so `run` is what names a worker's state.
     pub query_id: String,
     pub run: Uuid,
-    pub worker_plan: Arc<WorkerPlan>,
+    pub recipe: Arc<Recipe>,
     pub job: Job,
     pub priority: Priority,
     /// Whose query it is, whatever its priority.
@@ -60,9 +55,6 @@ pub struct Stage {
     pub task_cost: Duration,
     /// Most workers are short of memory for what they read.
     pub is_disk_bound: bool,
-    /// For how long workers that lack memory are asked again, before the query gives up its rounds.
-    pub wait_for_room: Duration,
-    pub(crate) side_files: Terms,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,7 +69,7 @@ pub enum Job {
         sampling: Sampling,
         path: Vec<Extent>,
     },
-    Shuffle(ShuffleTask),
+    Shuffle(Errand),
     /// A worker asks these of others: to own a range of a partitioned lookup, and for the rows that lie in it.
     Index(Range),
     Split(Range),
@@ -85,39 +77,24 @@ pub enum Job {
 
 impl Job {
     /// The lookups that must be at hand.
-    pub fn lookups<'a>(&self, worker_plan: &'a WorkerPlan) -> impl Iterator<Item = usize> + use<'a> {
+    pub fn lookups<'a>(&self, recipe: &'a Recipe) -> impl Iterator<Item = usize> + use<'a> {
         let lookups = match self {
             Self::Pilot(_) => Vec::new(),
-            Self::Gather { lookup, .. } => worker_plan.lookups_under(*lookup),
-            Self::Index(range) | Self::Split(range) => worker_plan.lookups_under(range.lookup),
-            _ => (0..worker_plan.lookups.len()).collect(),
+            Self::Gather { lookup, .. } => recipe.lookups_under(*lookup),
+            Self::Index(range) | Self::Split(range) => recipe.lookups_under(range.lookup),
+            _ => (0..recipe.lookups.len()).collect(),
         };
-        lookups.into_iter().filter(|&lookup| worker_plan.lookups[lookup].source != Source::Shuffled)
-    }
-
-    /// The partners that must be at hand whole, for the inputs that they widen. A pilot reads tables as they are.
-    pub fn partners(&self, worker_plan: &WorkerPlan) -> Vec<usize> {
-        self.partners_by(Way::Replicated, worker_plan)
-    }
-
-    pub fn partners_by(&self, way: Way, worker_plan: &WorkerPlan) -> Vec<usize> {
-        if matches!(self, Self::Pilot(_)) {
-            return Vec::new();
-        }
-        let edges = worker_plan.widenings.iter().flat_map(|widening| &widening.edges);
-        edges.filter(|edge| edge.way == way).map(|edge| edge.partner).collect()
+        lookups.into_iter().filter(|&lookup| recipe.lookups[lookup].source != Source::Shuffled)
     }
 
     /// The inputs that are read partition by partition, the driver first.
-    pub fn inputs(&self, worker_plan: &WorkerPlan) -> Vec<usize> {
+    pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
             Self::Pilot(scans) => scans.iter().map(|scan| scan.rows.driver()).collect(),
-            Self::Gather { lookup, .. } => worker_plan.lookups[*lookup].rows.aligned_inputs(),
-            Self::Index(range) | Self::Split(range) => {
-                worker_plan.lookups[range.lookup].rows.aligned_inputs()
-            }
-            Self::Rounds { .. } => worker_plan.rows.aligned_inputs(),
-            Self::Shuffle(task) => task.inputs(worker_plan),
+            Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
+            Self::Index(range) | Self::Split(range) => recipe.lookups[range.lookup].rows.aligned_inputs(),
+            Self::Rounds { .. } => recipe.rows.aligned_inputs(),
+            Self::Shuffle(errand) => errand.inputs(recipe),
         }
     }
 }
@@ -151,10 +128,7 @@ struct Done {
     missing: Vec<u32>,
     /// The workers that a merging node has found slow or silent, which its parent cannot see for itself.
     ailing: Vec<Address>,
-    /// Those that have side files to make.
-    wishing: Vec<Address>,
     effort: Effort,
-    costs: Costs,
     /// How many tasks the worker can run at once.
     threads: usize,
     /// Its place in the memory of the node that has received it.
@@ -165,26 +139,18 @@ struct Done {
 impl Done {
     /// By a worker that delegated nothing.
     fn alone(output: Output, effort: Effort, threads: usize) -> Self {
-        Self {
-            output,
-            missing: Vec::new(),
-            ailing: Vec::new(),
-            wishing: Vec::new(),
-            effort,
-            costs: Costs::default(),
-            threads,
-            _arrival: None,
-        }
+        Self { output, missing: Vec::new(), ailing: Vec::new(), effort, threads, _arrival: None }
     }
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a reply has just one")]
 enum Output {
     /// For each round.
     Totals(Vec<Partial>),
     Pieces(Vec<Bytes>),
-    /// Only a meeting has totals, for each of its rounds.
-    Shuffled(Vec<Partial>, Box<Findings>),
+    /// Only a meeting has totals.
+    Shuffled(Option<Partial>, Box<Findings>),
 }
 
 /// What some accepted tasks cost.
@@ -195,16 +161,8 @@ pub struct Effort {
     pub disk_bound_tasks: u64,
     pub cpu: Duration,
     pub bytes_moved: u64,
-    /// The most that one of their jobs took. A difference of efforts keeps the later one's.
-    pub memory_bytes: u64,
     /// Of a shuffled join. It only ever adds up: a difference of efforts keeps the later one's.
     pub traffic: Traffic,
-}
-
-impl From<Usage> for Effort {
-    fn from(Usage { cpu, bytes_moved, memory_bytes, traffic }: Usage) -> Self {
-        Self { cpu, bytes_moved, memory_bytes, traffic, ..Self::default() }
-    }
 }
 
 impl std::ops::AddAssign for Effort {
@@ -213,7 +171,6 @@ impl std::ops::AddAssign for Effort {
         self.disk_bound_tasks += other.disk_bound_tasks;
         self.cpu += other.cpu;
         self.bytes_moved += other.bytes_moved;
-        self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
         self.traffic += other.traffic;
     }
 }
@@ -227,7 +184,6 @@ impl std::ops::Sub for Effort {
             disk_bound_tasks: self.disk_bound_tasks - earlier.disk_bound_tasks,
             cpu: self.cpu - earlier.cpu,
             bytes_moved: self.bytes_moved - earlier.bytes_moved,
-            memory_bytes: self.memory_bytes,
             traffic: self.traffic,
         }
     }

@@ -3,14 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
-    RestoredReceipt, SchemaChange, Snapshot, Stored, Table, View, is_staged_by_a_load, is_temporary,
-    personal_schema_of,
+    RestoredReceipt, Snapshot, Table, View, is_staged_by_a_load,
 };
-use ballpark_error::{Code, Error, Result};
-use ballpark_storage::{ColumnMap, SegmentId};
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -39,9 +37,6 @@ pub struct Backup {
     pub closed: BTreeMap<String, BTreeSet<String>>,
     /// All the grants, and everybody's settings and saved queries.
     pub access: BackedUpAccess,
-    /// Whether a column of timestamps with no mark is known to hold local times. In older backups it is not.
-    #[serde(default)]
-    pub marks_instants: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,9 +44,6 @@ pub struct BackedUpTable {
     #[serde(flatten)]
     pub definition: Definition,
     pub rows: u64,
-    /// The loader who made it, and so may drop it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub owner: Option<String>,
     /// Without these, `ballpark sync` would load them all again after a restore.
     pub files: BTreeMap<String, String>,
     /// One for each load, which would otherwise count again if it were sent again. Older backups have none.
@@ -61,9 +53,7 @@ pub struct BackedUpTable {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<FormerLoads>,
     pub retention: Option<String>,
-    /// Oldest rows first, so that loading them in this order makes narrow time bands again. Each is its id, then
-    /// those of its mask files, then its map of columns if it has one. A release that knows neither cannot read such an entry, and so
-    /// brings back no deleted row or column.
+    /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
 }
 
@@ -103,7 +93,7 @@ impl Backup {
         if load_id == Self::LOAD_ID {
             let message = "this `ballpark restore` is of an earlier release, and would leave out the ids of the loads, so that \
                            one that is sent again would count twice; restore with the cluster's own release";
-            return Err(Error::user(Code::BadRequest, message));
+            return Err(Error::user("bad_request", message));
         }
         Ok(load_id.starts_with(Self::LOAD_ID))
     }
@@ -116,38 +106,7 @@ impl Backup {
     }
 }
 
-/// What one of a table's `segments` says.
-#[derive(Clone)]
-pub struct BackedUpSegment {
-    pub id: SegmentId,
-    pub masks: Vec<SegmentId>,
-    pub columns: Option<ColumnMap>,
-}
-
-impl BackedUpSegment {
-    fn entry_of(stored: &Arc<Stored>) -> String {
-        let map = stored.info.columns.map().map(|map| serde_json::json!(map).to_string());
-        stored.files().map(|file| file.info.id.to_string()).chain(map).join(" ")
-    }
-
-    fn parse(entry: &str) -> Result<Self> {
-        let (files, map) = entry.split_at(entry.find('[').unwrap_or(entry.len()));
-        let (id, masks) = files.split_once(' ').unwrap_or((files, ""));
-        let columns = (!map.is_empty()).then(|| serde_json::from_str(map)).transpose();
-        Ok(Self {
-            id: id.parse()?,
-            masks: masks.split_terminator(' ').map(str::parse).try_collect()?,
-            columns: columns
-                .map_err(|_| Error::user(Code::BadBackup, "the columns of a segment are damaged"))?,
-        })
-    }
-}
-
 impl BackedUpTable {
-    pub fn segment_files(&self) -> Result<Vec<BackedUpSegment>> {
-        self.segments.iter().map(|entry| BackedUpSegment::parse(entry)).collect()
-    }
-
     fn of(table: &Table, history: &History) -> Self {
         let (mut receipts, mut former) = (Vec::new(), Vec::<FormerLoads>::new());
         for (RestoredReceipt { id, rows, digest }, then) in history.receipts_of(table.id) {
@@ -160,18 +119,14 @@ impl BackedUpTable {
             }
             receipts.push(receipt);
         }
-        let time =
-            |stored: &&Arc<Stored>| table.time_column.and_then(|column| stored.info.columns.of(column).range);
-        let segments = table.segments.iter().sorted_by_cached_key(time);
-        let segments = segments.map(BackedUpSegment::entry_of).collect();
+        let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
+        segments
+            .sort_by_cached_key(|info| table.time_column.and_then(|column| info.columns.of(column).range));
+        let segments = segments.iter().map(|info| info.id.to_string()).collect();
         let (files, retention) =
             (table.provenance.files.clone().into_iter().collect(), table.retention.clone());
-        let snapshot = history.latest();
-        let columns = table.schema.fields().iter().map(|column| snapshot.as_marked(table, column));
-        let schema = Schema::new_with_metadata(columns.collect_vec(), table.schema.metadata().clone()).into();
         Self {
-            definition: Definition { schema, ..table.definition() },
-            owner: snapshot.access.schemas.owners.get(&table.id).cloned(),
+            definition: table.definition(),
             rows: table.rows(),
             files,
             receipts,
@@ -285,15 +240,12 @@ impl Coordinator {
         let tables = snapshot
             .tables
             .values()
-            .filter(|table| !is_staged_by_a_load(&table.name) && !is_temporary(&table.name))
+            .filter(|table| !is_staged_by_a_load(&table.name))
             .map(|table| BackedUpTable::of(table, &history))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
-        let names = snapshot
-            .tables
-            .keys()
-            .chain(snapshot.views.keys())
-            .filter(|name| !is_staged_by_a_load(name) && personal_schema_of(name).is_none());
+        let names =
+            snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staged_by_a_load(name));
         let unsound = unsound_views(snapshot, changed_views);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),
@@ -318,28 +270,19 @@ impl Coordinator {
                 .map(|(name, view)| (name.clone(), view.backed_up(snapshot)))
                 .collect(),
             access: snapshot.access.backed_up(),
-            marks_instants: true,
         }
     }
 
-    pub async fn restore_access(&self, mut access: BackedUpAccess, caller: &Caller) -> Result<()> {
-        let latest = self.catalog.latest().await?;
-        access.spare(latest.tables.keys().filter(|name| *name != QUERY_HISTORY), &latest.access.writers);
+    pub async fn restore_access(&self, access: BackedUpAccess, caller: &Caller) -> Result<()> {
         let change = AccessChange::Restore(access);
-        if caller.require_not_shut_out(&latest.access.after(&change)).is_err() {
+        if caller.require_not_shut_out(&self.catalog.latest().await?.access.after(&change)).is_err() {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
             return Err(Error::user(
-                Code::BadRequest,
+                "bad_request",
                 format!("the backup's settings would shut you out; {advice}"),
             ));
         }
         self.define(Change::Access(change)).await
-    }
-
-    /// Takes the `owner` of a backup's table, once that is restored.
-    pub async fn restore_owner(&self, table: &str, owner: String) -> Result<()> {
-        let table_id = self.catalog.latest().await?.table(table)?.id;
-        self.define(Change::Schema(SchemaChange::SetOwner { table_id, owner })).await
     }
 
     /// Takes some of a backup's `closed`.
@@ -410,7 +353,7 @@ impl Coordinator {
         let lacks =
             |table: &Definition| table.shard_key.max(table.time_column) >= Some(table.schema.fields().len());
         if former.as_ref().is_some_and(lacks) {
-            return Err(Error::user(Code::BadBackup, "the former columns of a table are damaged"));
+            return Err(Error::user("bad_backup", "the former columns of a table are damaged"));
         }
         let read = |text: &String| {
             let (id, rows, digest) =
@@ -419,7 +362,7 @@ impl Coordinator {
         };
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
         let receipts =
-            receipts.ok_or_else(|| Error::user(Code::BadBackup, "the receipt of a load is damaged"))?;
+            receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
         self.define(Change::Receipts { load_id, receipts, former }).await
     }
 
@@ -427,7 +370,7 @@ impl Coordinator {
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {
         let latest = self.catalog.latest().await?;
         let listing = if latest.segment(id).is_some() { latest } else { self.catalog.at(snapshot).await? };
-        let unknown = || Error::user(Code::NotFound, format!("snapshot {snapshot} has no segment {id}"));
+        let unknown = || Error::user("not_found", format!("snapshot {snapshot} has no segment {id}"));
         self.file_of(listing.segment(id).ok_or_else(unknown)?).await
     }
 }

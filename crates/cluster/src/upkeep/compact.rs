@@ -11,7 +11,7 @@
 //!   *crumbs* are merged at once, without waiting for a tier. Such a table folds 4,096 rows or more into each
 //!   partition at a time, which bounds the rewrites.
 //!
-//! A merge is a build from the live rows of segments, delivered like a load. The catalog swaps new for old in
+//! A merge is a build whose rows come from segments, delivered like a load. The catalog swaps new for old in
 //! one change, and the old files stay for as long as a snapshot that names them can be read. Until then the
 //! rows take their space twice, so a round makes only the merges that there is `room` for. Workers that look the
 //! table up fetch the new segments before the swap, so that no query waits while they all do.
@@ -21,14 +21,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{LocatedSegment, Snapshot, Stored, Table, Worker};
-use ballpark_error::{Code, Result};
-use ballpark_storage::PartitionId;
+use ballpark_catalog::{Snapshot, Stored, Table, Worker};
+use ballpark_error::Result;
+use ballpark_storage::{NO_ROOM, PartitionId};
 use futures::future::{join_all, select};
 
 use super::Steward;
 use super::repair::View;
 use super::room::Claims;
+use crate::Located;
 use crate::copies::{Fleet, Prefetch, home_partition};
 use crate::load::{Delivery, Source, small_load_rows};
 
@@ -39,8 +40,6 @@ const SMALL_WITHOUT_TIME: u64 = 1 << 20;
 /// Segments are crumbs if together they have no more rows than this.
 const CRUMB_ROWS: u64 = 128 << 10;
 const MOST_MERGED: usize = 512;
-/// So many small loads of a table that has masks may wait for a projection.
-const MOST_WAITING: usize = 16;
 const MOST_MERGED_BYTES: u64 = 128 << 20;
 /// However few rows it has, a larger segment is large enough.
 const SMALL_BYTES: u64 = MOST_MERGED_BYTES / 2;
@@ -51,35 +50,26 @@ const LONGEST_PREFETCH: Duration = Duration::from_secs(30);
 struct Small(Vec<Arc<Stored>>);
 
 /// Segments to replace, and the partitions to build from their rows.
-pub(super) struct Merge {
-    pub inputs: Vec<Arc<Stored>>,
-    pub into: Vec<Option<PartitionId>>,
+struct Merge {
+    inputs: Vec<Arc<Stored>>,
+    into: Vec<Option<PartitionId>>,
 }
 
 impl<F: Fleet> Steward<'_, F> {
+    /// Makes one round of merges in each table. A table that fails does not hold up the others.
     pub async fn compact(&self) -> Result<()> {
-        self.rewrite(|table, snapshot| self.merges(table, snapshot)).await
-    }
-
-    /// Makes one round of merges in each table, of those that are `due`. A table that fails does not hold up the others.
-    pub(super) async fn rewrite(&self, due: impl Fn(&Table, &Snapshot) -> Vec<Merge>) -> Result<()> {
+        let snapshot = self.fleet.catalog().known();
         let mut outcome = Ok(());
-        for name in self.fleet.catalog().known().stored_tables().map(|table| &table.name) {
-            // The tables before it may have taken long.
-            let snapshot = self.fleet.catalog().known();
-            let Some(table) = snapshot.stored_table(name) else { continue };
-            let merges = self.affordable(due(table, &snapshot), table, &snapshot);
+        for table in snapshot.stored_tables() {
+            let merges = self.affordable(self.merges(table, &snapshot), table, &snapshot);
             if !merges.is_empty() {
-                let inputs = || merges.iter().flat_map(|merge| &merge.inputs).map(|stored| stored.info.id);
-                self.busy.lock().extend(inputs());
                 let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition()).optional();
                 let merged = self.merge(&delivery, table, &merges, &snapshot).await;
-                inputs().for_each(|id| _ = self.busy.lock().remove(&id));
                 delivery.clear_away().await;
                 let mut most = self.most_merges.lock();
                 match &merged {
                     Ok(()) => *most = most.saturating_mul(2),
-                    Err(error) if error.code == Code::NoRoom => *most = merges.len().div_ceil(2),
+                    Err(error) if error.code == NO_ROOM => *most = merges.len().div_ceil(2),
                     Err(_) => {}
                 }
                 outcome = outcome.and(merged.map_err(|error| error.during(&table.name)));
@@ -92,12 +82,10 @@ impl<F: Fleet> Steward<'_, F> {
         let small = if table.time_column.is_some() { SMALL_WITH_TIME } else { SMALL_WITHOUT_TIME };
         let (survey, unmergeable) = (self.survey.lock(), self.unmergeable.lock());
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
-        let is_urgent =
-            table.segments.has_masks() && table.segments.of_partition(None).nth(MOST_WAITING).is_some();
         let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (partition, list) in table.segments.lists() {
             let is_small =
-                |stored: &&Arc<Stored>| stored.info.stored_rows < small && stored.info.bytes <= SMALL_BYTES;
+                |stored: &&Arc<Stored>| stored.info.rows < small && stored.info.bytes <= SMALL_BYTES;
             let smaller = list.remembered(small as usize, || {
                 Small(list.segments().iter().filter(is_small).cloned().collect())
             });
@@ -106,7 +94,7 @@ impl<F: Fleet> Steward<'_, F> {
             } else {
                 list.segments()
             };
-            for stored in due.iter().filter(|it| self.can_replace(it, is_urgent, &view, snapshot)) {
+            for stored in due.iter().filter(|it| view.is_reachable(it) && !snapshot.is_pending(it.info.id)) {
                 candidates.entry(partition).or_default().push(stored.clone());
             }
         }
@@ -123,32 +111,18 @@ impl<F: Fleet> Steward<'_, F> {
                     |stored: &Arc<Stored>| table.time_column.map(|at| stored.info.columns.of(at).range);
                 return Some(Merge { inputs: first_by(segments, time), into: parts_of(wider) });
             }
-            let mut inputs = first_by(segments, |stored| stored.live_rows());
+            let mut inputs = first_by(segments, |stored| stored.info.rows);
             if partition.is_none() && rows(&inputs) > small_load_rows(table.time_column, snapshot.partitions)
             {
                 return Some(Merge { inputs, into: parts_of(PartitionId::new(0, 1)) });
             }
             inputs.retain(|stored| !unmergeable.contains(&stored.info.id));
-            let sizes: Vec<_> = inputs.iter().map(|stored| stored.live_rows()).collect();
+            let sizes: Vec<_> = inputs.iter().map(|stored| stored.info.rows).collect();
             let crumbs = crumbs(&sizes).filter(|_| partition.is_some() && table.time_column.is_none());
             inputs.truncate(tier(&sizes).max(crumbs)?);
             Some(Merge { inputs, into: vec![partition] })
         });
         merges.collect()
-    }
-
-    /// Compaction waits for the projections that have yet to take a segment in. But a steady feed of deletions keeps emptying
-    /// those, so what `is_urgent` waits only for one that has got somewhere.
-    pub(super) fn can_replace(
-        &self,
-        stored: &Arc<Stored>,
-        is_urgent: bool,
-        view: &View,
-        snapshot: &Snapshot,
-    ) -> bool {
-        let id = stored.info.id;
-        let is_awaited = if is_urgent { snapshot.is_awaited_by_a_build(id) } else { snapshot.is_pending(id) };
-        !is_awaited && stored.files().all(|file| view.is_reachable(file)) && !self.busy.lock().contains(&id)
     }
 
     /// Those that every home has room for, even if the new files should be half as large again as the old.
@@ -179,7 +153,7 @@ impl<F: Fleet> Steward<'_, F> {
         let (mut builds, mut removed) = (Vec::new(), Vec::new());
         for Merge { inputs, into } in merges {
             let ids: Vec<_> = inputs.iter().map(|stored| stored.info.id).collect();
-            let segments = inputs.iter().map(|stored| LocatedSegment::of(stored, snapshot)).collect();
+            let segments = inputs.iter().map(|stored| Located::of(stored, snapshot)).collect();
             let source = Source::Segments(segments);
             builds.extend(into.iter().map(|&partition| delivery.order(partition, source.clone(), &ids)));
             removed.extend(ids);
@@ -188,17 +162,13 @@ impl<F: Fleet> Steward<'_, F> {
 
         // Very wide rows are cut by size, and come out as they went in. Without this they would go round for ever.
         let is_fold = merges.iter().any(|merge| merge.into[0] != merge.inputs[0].info.partition);
-        let inputs = Vec::from_iter(merges.iter().flat_map(|merge| &merge.inputs));
-        if !is_fold
-            && inputs.iter().all(|stored| stored.mask.unpurged_since().is_none())
-            && delivery.segments() >= removed.len()
-        {
+        if !is_fold && delivery.segments() >= removed.len() {
             self.unmergeable.lock().extend(removed);
             return Ok(());
         }
         tracing::info!(table = table.name, from = removed.len(), into = delivery.segments(), "compacting");
         self.prefetch(delivery, table, snapshot).await;
-        self.replace(delivery, (table, snapshot.version), &inputs).await
+        delivery.commit_replacing(table.id, removed).await
     }
 
     /// It only saves queries time, so a failure is of no account.
@@ -220,7 +190,7 @@ impl<F: Fleet> Steward<'_, F> {
 }
 
 fn rows(segments: &[Arc<Stored>]) -> u64 {
-    segments.iter().map(|stored| stored.live_rows()).sum()
+    segments.iter().map(|stored| stored.info.rows).sum()
 }
 
 /// As many as one build may take, in some order, and at least one.
@@ -237,7 +207,7 @@ fn first_by<K: Ord>(mut segments: Vec<Arc<Stored>>, key: impl Fn(&Arc<Stored>) -
 
 /// How many of these sizes, in ascending order, to merge. Of 1, 1, 1, 1, 6 and 40 it is the first five: 6 is
 /// within twice 4, and 40 is beyond twice 10.
-pub(super) fn tier(sizes: &[u64]) -> Option<usize> {
+fn tier(sizes: &[u64]) -> Option<usize> {
     (LEAST_MERGED..=sizes.len()).rev().find(|&n| sizes[n - 1] <= 2 * sizes[..n - 1].iter().sum::<u64>())
 }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use ballpark_catalog::{Snapshot, Stored, Worker};
 use ballpark_storage::SegmentId;
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 
-use super::repair::{LEAST_CHARGE_BYTES, by_receiver};
+use super::repair::{LEAST_CHARGE_BYTES, MENDS_AT_ONCE};
 use super::{Steward, UpkeepStatus};
 use crate::Located;
 use crate::copies::{Fleet, Keep, home_partition};
@@ -86,8 +87,8 @@ impl<F: Fleet> Steward<'_, F> {
                 has_time.then_some(spare)
             })
         });
-        let making = due.map(|spare| (spare.to.clone(), self.make_spare(spare, &snapshot))).collect();
-        by_receiver(making).await;
+        let making: Vec<_> = due.map(|spare| self.make_spare(spare, &snapshot)).collect();
+        stream::iter(making).buffer_unordered(MENDS_AT_ONCE).count().await;
     }
 
     async fn make_spare(&self, Spare { from, to, .. }: Spare, snapshot: &Snapshot) {
@@ -107,8 +108,7 @@ fn in_a_table<'a>(
     then: &'a Snapshot,
     now: &'a Snapshot,
 ) -> Option<(&'a String, &'a Arc<Stored>)> {
-    let (table, stored) =
-        then.tables.values().find_map(|table| Some((table.id, table.segments.file(id)?)))?;
-    let table = now.tables.values().find(|it| it.id == table && it.segments.file(id).is_none())?;
+    let (table, stored) = then.tables.values().find_map(|table| Some((table.id, table.segments.get(id)?)))?;
+    let table = now.tables.values().find(|it| it.id == table && it.segments.get(id).is_none())?;
     Some((&table.name, stored))
 }

@@ -3,14 +3,11 @@
 //! - `survey`: what each worker really has, and who has stayed away.
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
-//! - `masks`: merging mask files, and building segments again without their deleted rows.
-//! - `replace`: committing either kind of new segment while rows go on being deleted.
 //! - `departed`: copying what only the history has.
 //! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
 //! - `readers`: which snapshots it, and the log's checkpoints, must spare.
-//! - `lost`: naming the rows that have no copy left, and going on without them when an operator says so.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
 //! One coordinator does all this: the first by name that answers and can reach the catalog and the workers. That only saves
@@ -22,11 +19,8 @@ mod backup;
 mod compact;
 mod departed;
 mod grow;
-mod lost;
-mod masks;
 mod readers;
 mod repair;
-mod replace;
 mod room;
 mod survey;
 mod sweep;
@@ -35,7 +29,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
@@ -43,15 +37,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-pub use self::backup::{
-    BackedUpSegment, BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore,
-};
-pub use self::lost::{ColumnRange, Damage, DamagedSegment, LostDeletions, Remains, Shortfall};
+pub use self::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 use self::readers::Readers;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
-use crate::amend::{Claimant, Host};
 use crate::copies::{Fleet, with};
 use crate::correct::NewestDays;
 use crate::load::Uncommitted;
@@ -67,10 +57,6 @@ pub struct UpkeepOptions {
     pub bytes_per_second: u64,
     /// Partitions are split once a table has more rows than this in each. With `None`, only when an admin says so.
     pub partition_rows: Option<u64>,
-    /// A segment is built again without its deleted rows once the first of them has been deleted for this long.
-    pub purge_after: Duration,
-    /// It is also built again once so much of it is deleted.
-    pub purge_percent: u64,
 }
 
 /// What the leader last saw.
@@ -111,30 +97,17 @@ pub(crate) struct Steward<'a, F> {
     fleet: &'a F,
     uncommitted: &'a Uncommitted,
     options: UpkeepOptions,
-    /// Given a table's id, it enters a compaction in the race with that table's writers. The simulation has none.
-    claimant: Option<&'a (dyn Fn(u64) -> Claimant<'a> + Sync)>,
     survey: Mutex<Survey>,
     /// Segments whose merging was tried, and gave no fewer.
     unmergeable: Mutex<HashSet<SegmentId>>,
-    /// The inputs of the merges and purges that are under way, so that the two do not both take one.
-    busy: Mutex<HashSet<SegmentId>>,
     /// In one round. It is halved when a disk had less room than it seemed, as when hosts share it, and doubled when not.
     most_merges: Mutex<usize>,
 }
 
 impl<'a, F: Fleet> Steward<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
-        let (survey, unmergeable, busy) = Default::default();
-        Self {
-            fleet,
-            uncommitted,
-            options,
-            claimant: None,
-            survey,
-            unmergeable,
-            busy,
-            most_merges: Mutex::new(usize::MAX),
-        }
+        let (survey, unmergeable) = Default::default();
+        Self { fleet, uncommitted, options, survey, unmergeable, most_merges: Mutex::new(usize::MAX) }
     }
 }
 
@@ -159,7 +132,7 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .call(with(coordinator, |coordinator, AskLeader| async move {
             if !coordinator.has_caught_up() {
-                return Err(Error::transient(Code::CatalogUnavailable, "it is waiting for the workers"));
+                return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
             }
             let workers = coordinator.catalog.latest().await?.workers.clone();
             let silent = workers.values().filter(|worker| coordinator.is_silent(worker)).count();
@@ -214,11 +187,7 @@ impl Coordinator {
 
     /// The duties run side by side, so that a long compaction never holds up a repair.
     async fn lead(&self) {
-        let claimant = |table_id| self.claimant(table_id);
-        let steward = Steward {
-            claimant: Some(&claimant),
-            ..Steward::new(self, &self.loads.uncommitted, self.upkeep.options)
-        };
+        let steward = Steward::new(self, &self.loads.uncommitted, self.upkeep.options);
         // Long enough for a builder's reply to reach its coordinator, which then speaks for the files.
         let grace = self.history.min(Duration::from_secs(60));
         let repair = || async {
@@ -247,8 +216,6 @@ impl Coordinator {
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("compaction", TICK, || steward.compact()),
-            repeat("merging masks", TICK, || steward.merge_masks()),
-            repeat("purging", TICK, || steward.purge()),
             repeat("growth", TICK, || steward.grow()),
             self.lay_out(|projection, snapshot| steward.is_lost(projection, snapshot)),
             repeat("retention", 5 * TICK, || self.expire(&newest_days)),

@@ -5,17 +5,15 @@
 //! The cure is always to have every target keep it, and only then to drop the other holders from the catalog.
 //! Their files go later, in a sweep.
 //!
-//! Each pass sends every receiver a second's worth of bytes, all at once, so repair speeds up with the cluster. The most
-//! endangered segments come first: those on the fewest hosts, and then those in the fewest zones. Moving a segment that has
-//! all its copies, and not in one zone only, is *rebalancing*. That waits while a target's disk is down to its reserve.
+//! Each pass sends a worker a second's worth of bytes, starting with the segments that have fewest copies. Moving a segment
+//! that has all its copies is *rebalancing*, which is optional: it waits while a target's disk is down to its reserve.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, HolderChange, Projection, Snapshot, Stored, Table, Worker, count_zones};
-use ballpark_error::{Code, Result};
+use ballpark_catalog::{Change, HolderChange, Projection, Snapshot, Stored, Table, Worker};
+use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -27,13 +25,7 @@ use super::{Steward, UpkeepStatus};
 use crate::Located;
 use crate::copies::{Fleet, Keep, home_partition};
 
-/// Shared among the receivers, but each has at least [`MENDS_FOR_EACH_RECEIVER`].
-const MENDS_AT_ONCE: usize = 32;
-const MENDS_FOR_EACH_RECEIVER: usize = 4;
-/// A pass ends in one entry of the catalog, which should stay near a megabyte.
-const MENDS_IN_A_PASS: u64 = 8192;
-/// A worker may send so many times what it may be sent, since a last copy goes to two others.
-const SENT_FOR_EACH_RECEIVED: u64 = 2;
+pub(super) const MENDS_AT_ONCE: usize = 32;
 /// So that a pass over very small segments still ends soon.
 pub(super) const LEAST_CHARGE_BYTES: u64 = 512 << 10;
 
@@ -53,55 +45,6 @@ struct Mend {
     /// The holders to drop if every one of `targets` keeps it.
     surplus: Vec<String>,
     is_optional: bool,
-    /// On how many hosts, and in how many zones, the sources are.
-    safety: (usize, usize),
-}
-
-/// The bytes that one pass has each worker fetch and send.
-struct Traffic {
-    bytes_per_second: u64,
-    least_charge: u64,
-    received: HashMap<String, u64>,
-    sent: HashMap<String, u64>,
-}
-
-impl Traffic {
-    fn new(bytes_per_second: u64, workers: usize) -> Self {
-        let least_charge =
-            LEAST_CHARGE_BYTES.max(bytes_per_second.saturating_mul(workers as u64) / MENDS_IN_A_PASS);
-        Self { bytes_per_second, least_charge, received: HashMap::new(), sent: HashMap::new() }
-    }
-
-    fn has_time_for(&self, mend: &Mend) -> bool {
-        let rate = self.bytes_per_second;
-        let can_receive = |name| self.received.get(name).is_none_or(|&bytes| bytes < rate);
-        let can_send = |name| self.sent.get(name).is_none_or(|&bytes| bytes / SENT_FOR_EACH_RECEIVED < rate);
-        mend.bytes() == 0 || mend.receivers().all(can_receive) && mend.sources.iter().all(can_send)
-    }
-
-    fn add(&mut self, mend: &Mend) {
-        for name in mend.receivers() {
-            *self.received.entry(name.clone()).or_default() += mend.stored.info.bytes.max(self.least_charge);
-        }
-        // A receiver picks its source at random.
-        for name in &mend.sources {
-            *self.sent.entry(name.clone()).or_default() += mend.bytes() / mend.sources.len() as u64;
-        }
-    }
-}
-
-/// Does each receiver's work in the order given, a few at a time, and that of all receivers side by side.
-pub(super) async fn by_receiver<W: Future>(work: Vec<(impl Ord, W)>) -> Vec<W::Output> {
-    let mut queues = BTreeMap::<_, Vec<_>>::new();
-    for (receiver, work) in work {
-        queues.entry(receiver).or_default().push(work);
-    }
-    let at_once = (MENDS_AT_ONCE / queues.len().max(1)).max(MENDS_FOR_EACH_RECEIVER);
-    let mut running = Vec::new();
-    for queue in queues.into_values() {
-        running.push(stream::iter(queue).buffer_unordered(at_once).collect::<Vec<_>>());
-    }
-    join_all(running).await.into_iter().flatten().collect()
 }
 
 impl Repairs {
@@ -128,21 +71,11 @@ pub(super) struct View<'a> {
     away_after: Duration,
     /// How many copies each segment should have: fewer than `copies` in a cluster of few hosts.
     wanted: usize,
-    /// No holder is dropped if a segment would then be in fewer zones, as it might be while one is full.
-    zones_needed: usize,
-    /// While a zone is away, finding a segment's homes takes a walk over all the workers, so they are remembered.
-    homes: RefCell<HashMap<PartitionAndSources, Vec<&'a Worker>>>,
 }
-
-type PartitionAndSources = (u32, Vec<String>);
 
 impl<'a> View<'a> {
     pub fn new(snapshot: &'a Snapshot, survey: &'a Survey, now: Instant, away_after: Duration) -> Self {
-        let wanted = snapshot.homes_among(0, |_| true).len();
-        let is_away = |name| survey.workers.get(name).is_some_and(|seen| seen.is_away(now, away_after));
-        let staying = snapshot.workers.values().filter(|worker| !worker.retiring && !is_away(&worker.name));
-        let zones_needed = count_zones(staying).min(wanted).min(2);
-        Self { snapshot, survey, now, away_after, wanted, zones_needed, homes: RefCell::default() }
+        Self { snapshot, survey, now, away_after, wanted: snapshot.homes_among(0, |_| true).len() }
     }
 
     /// Whether the segment has all its copies, on workers that answer. Two on one host count as one.
@@ -167,7 +100,7 @@ impl<'a> View<'a> {
         alike[if do_all_pass { alike.len() } else { 0 }..].iter().filter(move |stored| !test(stored))
     }
 
-    fn standing<'s>(&self, stored: &'s Stored) -> impl Iterator<Item = &'s String> {
+    fn standing(&self, stored: &'a Stored) -> impl Iterator<Item = &'a String> {
         let has = |seen: &Sighting| !seen.is_silent() && !seen.missing.contains(&stored.info.id);
         stored.holders.iter().filter(move |name| self.survey.workers.get(*name).is_some_and(has))
     }
@@ -183,23 +116,12 @@ impl<'a> View<'a> {
                 has_room && !seen.is_away(self.now, self.away_after)
             })
         };
-        let mut known = self.homes.borrow_mut();
-        let homes = known.entry((partition, sources.clone()));
-        let homes = homes.or_insert_with(|| self.snapshot.homes_among(partition, can_have)).iter();
+        let homes = self.snapshot.homes_among(partition, can_have).into_iter();
         let answering = homes.filter(|home| sighting(home).is_some_and(|seen| !seen.is_silent()));
         let targets: Vec<_> = answering.map(|home| home.name.clone()).collect();
-        let (safety, zones) = (self.spread_of(&sources), self.spread_of(&targets).1);
-        let are_enough = targets.len() >= self.wanted && zones >= self.zones_needed;
-        let surplus =
-            stored.holders.iter().filter(|it| are_enough && !targets.contains(it)).cloned().collect();
-        let is_optional = is_sound && safety.1 >= zones.min(2);
-        Mend { stored: stored.clone(), sources, targets, surplus, is_optional, safety }
-    }
-
-    /// The hosts and the zones of these workers.
-    fn spread_of(&self, names: &[String]) -> (usize, usize) {
-        let workers = || names.iter().filter_map(|name| self.snapshot.workers.get(name));
-        (workers().unique_by(|worker| &worker.host).count(), count_zones(workers()))
+        let is_surplus = |holder: &&String| targets.len() >= self.wanted && !targets.contains(holder);
+        let surplus = stored.holders.iter().filter(is_surplus).cloned().collect();
+        Mend { stored: stored.clone(), sources, targets, surplus, is_optional: is_sound }
     }
 
     /// Everything that can be done now, most urgent first.
@@ -219,7 +141,7 @@ impl<'a> View<'a> {
                 let (partition, is_sound) = (partition(stored), self.is_sound(stored));
                 let spares = spares.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
                 let mend = self.mend(stored, partition, spares, is_sound);
-                status.short_segments += u64::from(!mend.is_optional);
+                status.short_segments += u64::from(!is_sound);
                 status.unreachable_segments += u64::from(mend.sources.is_empty());
                 let is_unlisted = mend.targets.iter().any(|target| !stored.holders.contains(target));
                 if !mend.sources.is_empty() && (mend.bytes() > 0 || is_unlisted || !mend.surplus.is_empty()) {
@@ -227,7 +149,7 @@ impl<'a> View<'a> {
                 }
             }
         }
-        mends.sort_by_key(|mend| mend.safety);
+        mends.sort_by_key(|mend| mend.sources.len());
         mends
     }
 }
@@ -264,14 +186,16 @@ impl<F: Fleet> Steward<'_, F> {
                 before.bytes_copied + before.bytes_to_copy.saturating_sub(status.bytes_to_copy);
         }
 
-        let mut traffic = Traffic::new(self.options.bytes_per_second, snapshot.workers.len());
+        let mut sent: HashMap<String, u64> = HashMap::new();
         let mut claims = Claims::default();
         mends.retain(|mend| {
+            let has_time =
+                |name: &String| sent.get(name).is_none_or(|&sent| sent < self.options.bytes_per_second);
             let writes = mend.receivers().map(|name| (&snapshot.workers[name], mend.stored.info.bytes));
-            let fits = traffic.has_time_for(mend)
+            let fits = mend.receivers().all(has_time)
                 && (!mend.is_optional || claims.add(&survey, &writes.collect::<Vec<_>>()));
-            if fits {
-                traffic.add(mend);
+            for name in mend.receivers().filter(|_| fits) {
+                *sent.entry(name.clone()).or_default() += mend.stored.info.bytes.max(LEAST_CHARGE_BYTES);
             }
             fits
         });
@@ -281,11 +205,10 @@ impl<F: Fleet> Steward<'_, F> {
 
     pub async fn repair(&self, Repairs { status, snapshot, mends }: Repairs) -> Result<()> {
         if !mends.is_empty() {
-            let receivers = mends.iter().flat_map(Mend::receivers).unique().count();
-            tracing::info!(segments = mends.len(), receivers, status.bytes_to_copy, "repairing");
-            let mending =
-                mends.iter().map(|mend| (mend.receivers().next(), self.mend(mend, &snapshot))).collect();
-            let changes: Vec<_> = by_receiver(mending).await.into_iter().flatten().collect();
+            tracing::info!(segments = mends.len(), status.bytes_to_copy, "repairing");
+            let mending: Vec<_> = mends.iter().map(|mend| self.mend(mend, &snapshot)).collect();
+            let changes: Vec<_> = stream::iter(mending).buffer_unordered(MENDS_AT_ONCE).collect().await;
+            let changes: Vec<_> = changes.into_iter().flatten().collect();
             if !changes.is_empty() {
                 self.fleet.commit(Change::Holders { begun: snapshot.version, changes }).await?;
             }
@@ -329,7 +252,7 @@ impl<F: Fleet> Steward<'_, F> {
             }
             Err(error) => {
                 tracing::warn!(worker = worker.name, %segment, %error, "could not make a copy");
-                if error.code == Code::DiskFull {
+                if error.code == "disk_full" {
                     sighting.found_full = Some(self.fleet.now());
                 }
                 false
@@ -369,35 +292,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_receiver_is_at_work_at_once_on_its_most_urgent_segments() {
-        let begun = RefCell::new(Vec::new());
-        let copy = async |receiver: usize, urgency: usize| {
-            begun.borrow_mut().push((receiver, urgency));
-            std::future::pending::<()>().await
-        };
-        let work = itertools::iproduct!(0..200, 0..10).map(|(to, urgency)| (to, copy(to, urgency)));
-        let mut all = std::pin::pin!(by_receiver(work.collect()));
-        // One poll reaches only a few receivers before it yields.
-        assert!((0..1000).all(|_| futures::FutureExt::now_or_never(&mut all).is_none()));
-        let begun = begun.take().into_iter().sorted();
-        itertools::assert_equal(begun, itertools::iproduct!(0..200, 0..MENDS_FOR_EACH_RECEIVER));
-    }
-
-    #[test]
     fn two_copies_on_one_host_are_not_enough() {
         let worker = |(name, host): (&str, &str)| {
             let (address, disk) = Default::default();
             (
                 name.into(),
-                Worker {
-                    name: name.into(),
-                    host: host.into(),
-                    zone: None,
-                    address,
-                    disk,
-                    joined: 0,
-                    retiring: false,
-                },
+                Worker { name: name.into(), host: host.into(), address, disk, joined: 0, retiring: false },
             )
         };
         let workers = [("a", "east"), ("b", "east"), ("c", "west")].map(worker);
@@ -407,9 +307,8 @@ mod tests {
         let view = View { wanted: 2, ..View::new(&snapshot, &survey, Instant::now(), Duration::MAX) };
         let on = |holders: [&str; 2]| {
             let columns = Default::default();
-            let info =
-                SegmentInfo { id: SegmentId::random(), partition: None, stored_rows: 1, bytes: 1, columns };
-            Stored::new(info, holders.map(String::from).into())
+            let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1, bytes: 1, columns };
+            Stored { info, holders: holders.map(String::from).into() }
         };
         assert!(view.is_sound(&on(["a", "c"])));
         assert!(!view.is_sound(&on(["a", "b"])));

@@ -102,11 +102,8 @@ impl Sighting {
 impl<F: Fleet> Steward<'_, F> {
     /// Takes the inventories that are due.
     pub async fn survey(&self) {
-        self.survey_of(&self.fleet.catalog().known()).await
-    }
-
-    pub(super) async fn survey_of(&self, snapshot: &Snapshot) {
-        let due = self.due(snapshot);
+        let snapshot = self.fleet.catalog().known();
+        let due = self.due(&snapshot);
         if due.is_empty() {
             return;
         }

@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{LAPSE, Settings, Snapshot, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
@@ -113,7 +113,7 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
         let (catalog, has_caught_up) = (&coordinator.catalog, coordinator.has_caught_up());
         // One that has lapsed already need not keep the asker waiting.
         if name != coordinator.name || catalog.standing().unread_for() > LAPSE {
-            return Err(Error::transient(Code::Unreachable, format!("{name} is not reading the catalog")));
+            return Err(Error::transient("unreachable", format!("{name} is not reading the catalog")));
         }
         let version = catalog.unconfirmed().await?.version;
         coordinator.weigh(marks).await?;
@@ -251,7 +251,7 @@ impl Coordinator {
                     let message = format!(
                         "this coordinator has yet to make sure that the catalog is current, and has no answer from {names}; try again"
                     );
-                    return Error::transient(Code::CatalogUnavailable, message);
+                    return Error::transient("catalog_unavailable", message);
                 }
             }
             sleep(ASK_EVERY).await;
@@ -285,7 +285,7 @@ impl Coordinator {
             let read = self.catalog.unconfirmed().await;
             let why = match read.map(|_| self.doubts.adding.try_write().map(|_| self.catalog.known())) {
                 Ok(Err(_)) => {
-                    Error::transient(Code::CatalogUnavailable, "the catalog is catching up; try again")
+                    Error::transient("catalog_unavailable", "the catalog is catching up; try again")
                 }
                 Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => return Ok(()),
                 Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
@@ -305,7 +305,7 @@ impl Coordinator {
                         _ => too_few_heard(&hearing, &snapshot),
                     }
                 }
-                Err(error) if error.code == Code::CatalogUnavailable => error,
+                Err(error) if error.code == "catalog_unavailable" => error,
                 Err(error) => return Err(error),
             };
             if began.elapsed() > REFUSE_AFTER && last_said.as_ref() != Some(&why.message) {
@@ -401,7 +401,7 @@ impl Coordinator {
         if self.cluster().unwrap_or_else(|| *self.doubts.earlier_cluster.get_or_init(|| its)) != its {
             let advice = "restore that cluster's catalog, or give the worker an empty folder";
             let message = format!("{} has another cluster's data; {advice}", worker.name);
-            return Err(Error::user(Code::OtherCluster, message));
+            return Err(Error::user("other_cluster", message));
         }
         self.doubts.has_met_a_member.store(true, Relaxed);
         Ok(())
@@ -415,10 +415,7 @@ impl Coordinator {
             self.peers.ping(&worker.address).await?;
         }
         if self.hear(worker).await? != worker.disk {
-            return Err(Error::transient(
-                Code::Unreachable,
-                format!("{} has another disk by now", worker.name),
-            ));
+            return Err(Error::transient("unreachable", format!("{} has another disk by now", worker.name)));
         }
         Ok(())
     }
@@ -442,7 +439,7 @@ impl Coordinator {
         outcomes
             .into_iter()
             .filter_map(Result::err)
-            .find(|error| error.code == Code::CatalogForked)
+            .find(|error| error.code == "catalog_forked")
             .map_or(Ok(()), Err)
     }
 
@@ -516,7 +513,7 @@ fn without_workers(has_lost_data: bool) -> Error {
         "the catalog is empty; if this is a new cluster, start a coordinator once with --new-cluster, and if not, start \
          the workers that it had, and it will catch up from their mirrors"
     };
-    Error::transient(Code::NoWorkers, message)
+    Error::transient("no_workers", message)
 }
 
 fn names_of(unheard: &[&Worker]) -> String {
@@ -531,7 +528,7 @@ fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
         "the catalog was rolled back, and lacks changes that were acknowledged, up to snapshot {version}; start {names}, \
          or put back its newest data, or give them up by starting every coordinator with --trust-catalog"
     );
-    Error::transient(Code::CatalogUnavailable, message)
+    Error::transient("catalog_unavailable", message)
 }
 
 fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
@@ -541,5 +538,5 @@ fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
          or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
     );
     let mismatch = ballpark_transport::recent_mismatch().map(|mismatch| format!("{mismatch}. Until then "));
-    Error::transient(Code::CatalogUnavailable, mismatch.unwrap_or_default() + &message)
+    Error::transient("catalog_unavailable", mismatch.unwrap_or_default() + &message)
 }

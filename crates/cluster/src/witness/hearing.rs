@@ -109,7 +109,6 @@ mod tests {
     fn worker(name: String) -> Worker {
         Worker {
             host: name.clone(),
-            zone: None,
             address: name.clone(),
             disk: name.clone(),
             name,

@@ -9,8 +9,6 @@
 //! | Up to four | Every host. The homes of the first partition are tried first. | Two hosts | All hosts but one |
 //! | Five or more | Up to seven members, which the log names. Those that stay down are replaced. | Four of seven | Four of seven |
 //!
-//! If the witnesses that are up all lie in one zone, a worker of another keeps the log too, as long as any can.
-//!
 //! # Why no acknowledged change is missed
 //!
 //! Let the catalog be rolled back to version `v`, though a later version was acknowledged. It is enough to show that every
@@ -51,7 +49,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Change, Excerpt, Reach, Snapshot, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -64,7 +62,7 @@ pub(crate) use self::doubt::Doubts;
 use self::marks::Marks;
 pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
-use crate::copies::{probe_zones_of, with};
+use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
 
 const PARTITION: u32 = 0;
@@ -167,7 +165,7 @@ impl WorkerNode {
 impl<T> ToWorker<T> {
     fn if_for(self, node: &WorkerNode) -> Result<T> {
         if self.name != node.name || node.cluster.get().is_some_and(|its| *its != self.cluster) {
-            return Err(Error::transient(Code::Unreachable, format!("{} is not at its address", self.name)));
+            return Err(Error::transient("unreachable", format!("{} is not at its address", self.name)));
         }
         Ok(self.order)
     }
@@ -196,7 +194,7 @@ pub(crate) struct Witnesses {
 impl Coordinator {
     /// A fork ends this coordinator's work, or else the worker's mirror. Any other error is passed on.
     async fn overrule(&self, worker: &Worker, error: Error) -> Result<()> {
-        if error.code != Code::CatalogForked {
+        if error.code != "catalog_forked" {
             return Err(error);
         }
         if self.doubts.is_trusted {
@@ -223,7 +221,7 @@ impl Coordinator {
                 Ok(())
             }
             Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
-            Err(error) if [Code::TableExists, Code::UnknownTable].contains(&error.code) => {
+            Err(error) if ["table_exists", "unknown_table"].contains(&error.code.as_str()) => {
                 self.witness_nothing().await.and(Err(error))
             }
             Err(error) => Err(error),
@@ -270,7 +268,7 @@ impl Coordinator {
         while let Err(error) = self.witness(version).await {
             if is_late(began.elapsed()) {
                 let message = format!("the change is made, but is not safe yet: {error}");
-                return Err(Error::transient(Code::OutcomeUnknown, message));
+                return Err(Error::transient("outcome_unknown", message));
             }
             sleep(TRY_AGAIN_AFTER).await;
         }
@@ -377,7 +375,7 @@ impl Coordinator {
                 );
                 return Err(match failures.into_values().next() {
                     Some(cause) => cause.during(message),
-                    None => Error::transient(Code::TooFewCopies, message),
+                    None => Error::transient("too_few_copies", message),
                 });
             };
             // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
@@ -398,13 +396,10 @@ impl Coordinator {
             }
             for (worker, outcome) in witnesses.into_iter().zip(outcomes) {
                 match outcome {
-                    Err(error) if error.code.is_of_the_catalog() => return Err(error),
+                    Err(error) if error.code.starts_with("catalog_") => return Err(error),
                     outcome => failures.extend(outcome.err().map(|error| (&*worker.name, error))),
                 }
             }
-            let stand_ins = failures.keys().filter(|name| !snapshot.replicas.has_member(name));
-            let stand_ins = stand_ins.map(|name| &snapshot.workers[*name]).collect();
-            probe_zones_of(self, stand_ins, &snapshot).await;
         }
     }
 
@@ -453,7 +448,7 @@ impl Coordinator {
         };
         tokio::select! {
             biased;
-            () = silence => Err(Error::transient(Code::Unreachable, format!("{name} does not answer"))),
+            () = silence => Err(Error::transient("unreachable", format!("{name} does not answer"))),
             reply = self.peers.call(address, request) => reply,
         }
     }

@@ -9,23 +9,10 @@ use super::PARTITION;
 pub(super) fn witnesses(snapshot: &Snapshot, available: impl Fn(&Worker) -> bool) -> Option<Vec<&Worker>> {
     let of_each_set: Option<Vec<_>> =
         snapshot.replicas.sets().map(|set| targets(set, snapshot, &available)).collect();
-    let mut witnesses = of_each_set?.into_iter().flatten().unique_by(|worker| &worker.name).collect_vec();
+    let witnesses = of_each_set?.into_iter().flatten().unique_by(|worker| &worker.name).collect_vec();
     // Members are chosen on distinct hosts, but may have moved since.
     let hosts = witnesses.iter().map(|worker| &worker.host).unique().count();
-    witnesses.extend(in_another_zone(&witnesses, snapshot, available));
     (hosts >= snapshot.hosts_needed()).then_some(witnesses)
-}
-
-/// One more worker, if the witnesses would otherwise all be lost with their zone. It counts towards no quorum.
-fn in_another_zone<'s>(
-    witnesses: &[&Worker],
-    snapshot: &'s Snapshot,
-    available: impl Fn(&Worker) -> bool,
-) -> Option<&'s Worker> {
-    let zone = witnesses.iter().map(|it| it.zone.as_ref()).all_equal_value().ok()??;
-    snapshot
-        .one_on_each_host(PARTITION, |worker| worker.zone.as_ref() != Some(zone) && available(worker))
-        .next()
 }
 
 /// The same for one replica set.

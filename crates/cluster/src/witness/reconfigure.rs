@@ -49,9 +49,8 @@ impl Coordinator {
         let (mut snapshot, outages) = (self.catalog.known(), &self.witnesses.outages);
         let is_member = |worker: &Worker| snapshot.replicas.has_member(&worker.name);
         let is_silent = |worker: &Worker| self.peers.is_silent(&worker.address);
-        // One that was replaced for its silence is fit as soon as it answers, so a zone that returns gets its members back.
-        for worker in snapshot.workers.values().filter(|worker| is_silent(worker)) {
-            outages.note(worker, is_member(worker));
+        for member in snapshot.workers.values().filter(|worker| is_member(worker) && is_silent(worker)) {
+            outages.note(member, true);
         }
         let is_up = |worker: &Worker| !is_silent(worker) && outages.length(worker).is_none();
         let wanted = snapshot.wanted_replicas(|worker| {

@@ -7,15 +7,17 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use nix::sys::statvfs::statvfs;
-use serde::{Deserialize, Serialize};
 
 use super::budget::Budget;
 use super::checked::CheckedFiles;
 use crate::Holder;
+
+/// The code of the error for an attempt that has used up its share of a disk.
+pub const TOO_LARGE_TO_SPILL: &str = "too_large_to_spill";
 
 const MEMORY_PER_THREAD: usize = 512 << 20;
 /// Spilled runs merged at once. Unbounded, the first sort to merge takes all the memory and the rest fail.
@@ -30,14 +32,6 @@ pub struct ExactLimits {
     pub memory: Option<usize>,
     /// By default an eighth of the disk that is free, so that some is left for loads however many queries spill.
     pub spill: Option<u64>,
-}
-
-/// What a node could give an attempt now, in bytes.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Resources {
-    pub memory: usize,
-    /// What its operators may hold, in memory and spilled. It is zero if nothing can be spilled.
-    pub room: u64,
 }
 
 #[derive(Clone)]
@@ -60,22 +54,9 @@ impl Allowance {
         Self { threads, gives_way: true, is_shared: true, holder: None, limits, dir: dir.into() }
     }
 
-    fn memory(&self) -> usize {
-        self.limits.memory.unwrap_or((self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8))
-    }
-
-    fn disk(&self) -> u64 {
-        self.limits.spill.unwrap_or_else(|| free_bytes(&self.dir) / 8)
-    }
-
-    pub fn resources(&self) -> Resources {
-        let disk = self.disk().min(free_bytes(&self.dir).saturating_sub(LEAST_FREE_BYTES));
-        let room = if disk == 0 { 0 } else { disk + self.memory() as u64 };
-        Resources { memory: ballpark_memory::capacity(), room }
-    }
-
     /// The memory and the disk of one attempt.
     pub fn grant(&self) -> Result<(Arc<RuntimeEnv>, Spill)> {
+        let usual_memory = (self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
         let disk =
             |mode| DiskManagerBuilder::default().with_mode(mode).with_max_temp_directory_size(u64::MAX);
         // A full disk should fail only the queries that need it.
@@ -85,13 +66,14 @@ impl Allowance {
             true => DiskManagerMode::Custom(Arc::new(CheckedFiles(files.clone()))),
             false => DiskManagerMode::Disabled,
         };
-        let budget = Budget::new(self.memory(), self.is_shared);
+        let budget = Budget::new(self.limits.memory.unwrap_or(usual_memory), self.is_shared);
         let environment = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(budget))
             .with_disk_manager_builder(disk(mode))
             .with_max_spill_merge_fan_in(MERGE_FAN_IN)
             .build_arc()?;
-        let spill = Spill { files, dir: self.dir.clone(), most: self.disk() };
+        let most = self.limits.spill.unwrap_or(free_bytes(&self.dir) / 8);
+        let spill = Spill { files, dir: self.dir.clone(), most };
         Ok((environment, spill))
     }
 }
@@ -125,7 +107,7 @@ impl Spill {
 
 pub fn too_large_to_spill() -> Error {
     let advice = "filter its inputs, free some space, or raise --exact-spill";
-    Error::user(Code::TooLargeToSpill, format!("the query needs more disk than it may have; {advice}"))
+    Error::user(TOO_LARGE_TO_SPILL, format!("the query needs more disk than it may have; {advice}"))
 }
 
 fn spill_dir(dir: &Path) -> PathBuf {

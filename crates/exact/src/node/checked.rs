@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 use bytes::{Bytes, BytesMut};
 use datafusion::common::{DataFusionError, Result, resources_err};
 use datafusion::execution::disk_manager::DiskManager;
@@ -23,7 +23,7 @@ pub(super) const NESTED_LOOP: &str = "NestedLoopJoin";
 
 /// The next attempt writes its own files.
 pub fn damaged_spill() -> Error {
-    Error::transient(Code::DamagedSpill, "a disk did not give back what a query had spilled to it")
+    Error::transient("damaged_spill", "a disk did not give back what a query had spilled to it")
 }
 
 pub(super) struct CheckedFiles(pub Arc<DiskManager>);

@@ -9,26 +9,32 @@
 //! | The node then holds | and has                     | Verdict           |
 //! |---------------------|-----------------------------|-------------------|
 //! | little              | nothing else at work        | `out_of_memory`   |
-//! | little              | other work                  | `LikelyGreedy`    |
-//! | much                | other attempts, or a load   | `CrowdedOut`      |
-//! | much                | queries with estimates      | `NodeIsFull`      |
-//! | much                | been idle for a while       | `LikelyGreedy`    |
-//!
-//! A node that has forgotten all that queries with estimates kept on it, and has had no large work since, counts as idle.
+//! | little              | other work                  | [`LIKELY_GREEDY`] |
+//! | much                | other attempts, or a load   | [`CROWDED_OUT`]   |
+//! | much                | queries with estimates      | [`NODE_IS_FULL`]  |
+//! | much                | been idle for a while       | [`LIKELY_GREEDY`] |
 
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
-use ballpark_memory::{Overseer, PassingWork, had_large_work_within};
+use ballpark_error::{Error, Result};
+use ballpark_memory::{OUT_OF_MEMORY, Overseer, PassingWork, had_large_work_within};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::sandbox::{Condition, WEIGH_EVERY};
 
+/// The code of the error for an attempt that made way for others.
+pub const CROWDED_OUT: &str = "crowded_out";
+/// The same, if the memory is held by work that need never end.
+pub const NODE_IS_FULL: &str = "node_is_full";
+/// The same, if it was most likely the cause of the shortage.
+pub const LIKELY_GREEDY: &str = "likely_greedy";
+/// For an attempt that was ended for a shortage, until it is known which of these holds.
+pub const NO_VERDICT_YET: &str = "no_verdict_yet";
 /// The gravest is last.
-pub const VERDICTS: [Code; 4] = [Code::CrowdedOut, Code::NodeIsFull, Code::LikelyGreedy, Code::OutOfMemory];
+pub const VERDICTS: [&str; 4] = [CROWDED_OUT, NODE_IS_FULL, LIKELY_GREEDY, OUT_OF_MEMORY];
 
 /// How long the last attempt waits for other work to ease a shortage.
 const EASING: Duration = Duration::from_secs(1);
@@ -38,8 +44,6 @@ const TO_LEAVE: (Duration, Duration) = (Duration::from_millis(400), Duration::fr
 const SETTLED: Duration = Duration::from_secs(2);
 /// A query with estimates may keep memory on a node for so long between two of its tasks.
 const BETWEEN_TASKS: Duration = Duration::from_secs(10);
-/// A node that has had no large work for so long is not about to build again what it forgets.
-const LULL: Duration = Duration::from_millis(200);
 /// A node holds little if it is under this share of its memory, or these bytes, which even an idle one may hold.
 const LITTLE: (usize, usize) = (8, 64 << 20);
 
@@ -47,8 +51,6 @@ const LITTLE: (usize, usize) = (8, 64 << 20);
 static ALL: Mutex<Vec<Weak<Condition>>> = Mutex::new(Vec::new());
 /// When an attempt last found the node short.
 static SHORT_AT: Mutex<Option<Instant>> = Mutex::new(None);
-/// When the node was last left with nothing of any query with estimates.
-static EMPTIED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 /// Many threads see one shortage, and each would choose another attempt to make way.
 static CHOOSING: Mutex<()> = Mutex::new(());
 
@@ -68,20 +70,15 @@ pub(super) fn holds_little() -> bool {
     ballpark_memory::held().unwrap_or(0) < (ballpark_memory::total() / LITTLE.0).max(LITTLE.1)
 }
 
-/// Whether what the node holds may be that of large work which is still going on.
-fn may_hold_large_work() -> bool {
-    had_large_work_within(EMPTIED_AT.lock().map_or(BETWEEN_TASKS, |at| at.elapsed().min(BETWEEN_TASKS)))
-}
-
 /// The verdict on work for another node's attempt, which was refused memory and has freed what it had.
 pub fn verdict_on_read(error: Error) -> Error {
-    match error.code {
-        Code::OutOfMemory => crowded(if holds_little() { Code::LikelyGreedy } else { Code::NodeIsFull }),
+    match error.code.as_str() {
+        OUT_OF_MEMORY => crowded(if holds_little() { LIKELY_GREEDY } else { NODE_IS_FULL }),
         _ => error,
     }
 }
 
-fn crowded(code: Code) -> Error {
+fn crowded(code: &str) -> Error {
     Error::transient(code, "other queries hold the memory that this one needs")
 }
 
@@ -119,44 +116,27 @@ impl Condition {
         };
         let is_in_doubt = company.has_stayed();
         *self.company.lock() = is_in_doubt.then_some(company);
-        self.end_with(crowded(if is_in_doubt { Code::NoVerdictYet } else { Code::CrowdedOut }));
-    }
-
-    fn forget_indexes(&self) {
-        let now = Instant::now();
-        if self.holder.as_ref().is_some_and(|holder| holder.forget_indexes()) {
-            *EMPTIED_AT.lock() = Some(now);
-        }
-    }
-
-    /// As a query that was refused memory tries again. Only the first member to run short has forgotten anything, so the
-    /// query would otherwise be refused once by each of the others too.
-    pub fn clear_idle_node(&self) {
-        if self.neighbours().is_empty() && !had_large_work_within(LULL) {
-            self.forget_indexes();
-            ballpark_memory::give_back();
-        }
+        self.end_with(crowded(if is_in_doubt { NO_VERDICT_YET } else { CROWDED_OUT }));
     }
 
     /// Once it has left.
     pub fn verdict(&self, company: &Company) -> Error {
         let (holds_little, is_alone) = (holds_little(), company.attempts.is_empty());
         if !company.has_stayed() {
-            return crowded(Code::CrowdedOut);
+            return crowded(CROWDED_OUT);
         }
         let are_settled = company.attempts.iter().all(|it| it.opened + SETTLED < self.opened);
-        let could_be_full = may_hold_large_work();
         if !holds_little && are_settled {
             // The next attempt is not to fail for what earlier queries left behind.
-            self.forget_indexes();
+            self.holder.as_ref().inspect(|holder| holder.forget_indexes());
         }
         match (holds_little, is_alone) {
             (true, true) if !company.has_large_work => ballpark_memory::shortage(),
-            (true, true) => crowded(Code::LikelyGreedy),
-            (true, false) if self.found_node_empty && are_settled => crowded(Code::LikelyGreedy),
-            (_, false) => crowded(Code::CrowdedOut),
-            (false, true) if could_be_full => crowded(Code::NodeIsFull),
-            (false, true) => crowded(Code::LikelyGreedy),
+            (true, true) => crowded(LIKELY_GREEDY),
+            (true, false) if self.found_node_empty && are_settled => crowded(LIKELY_GREEDY),
+            (_, false) => crowded(CROWDED_OUT),
+            (false, true) if had_large_work_within(BETWEEN_TASKS) => crowded(NODE_IS_FULL),
+            (false, true) => crowded(LIKELY_GREEDY),
         }
     }
 
@@ -188,7 +168,7 @@ impl Condition {
 
 impl Overseer for Condition {
     fn carry_on(&self) -> Result<()> {
-        if self.is_open() { Ok(()) } else { Err(Error::transient(Code::LeaseLapsed, "the attempt is over")) }
+        if self.is_open() { Ok(()) } else { Err(Error::transient("lease_lapsed", "the attempt is over")) }
     }
 
     fn make_room(&self, look: &mut dyn FnMut() -> Result<()>) -> Result<()> {

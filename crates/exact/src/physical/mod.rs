@@ -10,7 +10,6 @@ mod checkpoint;
 mod codec;
 mod count_distinct;
 mod distinct;
-mod first_rows;
 mod fragment;
 mod fuse;
 mod interrupt;

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 use ballpark_sql::dialect::{Quantile, Quantiles};
 use ballpark_sql::with_guards;
 use bytes::Bytes;
@@ -42,7 +42,6 @@ use super::arrange::{Arrange, can_be_sent, require_kept};
 use super::codec::Codec;
 use super::count_distinct::CountDistinct;
 use super::distinct::{CountTexts, with_small_sets};
-use super::first_rows::{FirstRow, with_first_rows};
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
@@ -108,7 +107,7 @@ impl Setting {
     ) -> Result<Self> {
         if row_bytes > ballpark_memory::total() / ROWS_IN_MEMORY {
             let message = format!("one row may take {} MiB; use fewer columns of long text", row_bytes >> 20);
-            return Err(Error::user(Code::TooLarge, message).into());
+            return Err(Error::user("too_large", message).into());
         }
         let mut distributed = DistributedConfig::default();
         // It would send each operator's metrics back, and nothing reads them. Turn it on to profile a plan.
@@ -160,16 +159,14 @@ impl Setting {
         static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
             let mut all = SessionStateDefaults::default_aggregate_functions();
             all.extend(ballpark_sql::aggregate_functions().into_iter().map(Arc::new));
-            all.extend([CountTexts.into(), CountDistinct.into(), FirstRow.into()].map(Arc::new));
+            all.extend([CountTexts.into(), CountDistinct.into()].map(Arc::new));
             all.extend([Quantile::Continuous, Quantile::Discrete].map(|it| Arc::new(Quantiles(it).into())));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });
-        let mut windows = SessionStateDefaults::default_window_functions();
-        windows.push(Arc::new(ballpark_sql::asof::Carried.into()));
         SessionStateBuilder::new()
             .with_scalar_functions(SCALARS.clone())
             .with_aggregate_functions(AGGREGATES.clone())
-            .with_window_functions(windows)
+            .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_runtime_env(self.environment.clone())
             .with_config(config)
     }
@@ -242,8 +239,7 @@ impl Planner {
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let is_frugal = self.setting.manner != Manner::Quick;
         let logical = if is_frugal { with_distinct_keys(plan.clone())? } else { plan.clone() };
-        let logical = with_first_rows(with_guards(logical)?)?;
-        let mut logical = stoppable(with_shared_percentiles(with_small_sets(logical)?)?)?;
+        let mut logical = stoppable(with_shared_percentiles(with_small_sets(with_guards(logical)?)?)?)?;
         if is_frugal {
             logical = with_copied_texts(logical, self.batch_rows())?;
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use ballpark_catalog::{Located, LocatedSegment, SegmentSpec, Stored};
+use ballpark_catalog::Stored;
 use ballpark_plan::ExactPlan;
 use ballpark_storage::{Position, SegmentId, positions_of_partition};
 use itertools::Itertools;
@@ -32,8 +32,7 @@ const MOST_UNPARTITIONED: usize = 16;
 pub struct Piece {
     pub number: u32,
     pub input: usize,
-    pub segment: SegmentSpec,
-    pub mask_files: Vec<Located>,
+    pub segment: SegmentId,
     /// The addresses of the best holders that there were when the attempt began.
     pub holders: Vec<String>,
     /// Its other holders, which may be well again by the time that those are not.
@@ -47,11 +46,6 @@ pub struct Piece {
 }
 
 impl Piece {
-    pub(super) fn located(&self) -> LocatedSegment {
-        let Self { segment, holders, mask_files, .. } = self.clone();
-        LocatedSegment { spec: segment, holders, mask_files }
-    }
-
     pub(super) fn parts(&self) -> impl Iterator<Item = Self> {
         let part =
             |start: u32| Self { rows: start..self.rows.end.min(start + self.part_rows), ..self.clone() };
@@ -82,7 +76,7 @@ fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Arc<Stored>, Range<u32
     let segments = plan.segments.iter().enumerate();
     segments.flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored))).flat_map(
         |(input, stored)| {
-            let rows = stored.info.stored_rows as u32;
+            let rows = stored.info.rows as u32;
             let most = rows_within(PIECE_BYTES, stored);
             let starts = (0..rows).step_by(most as usize);
             starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))
@@ -115,12 +109,11 @@ impl Pieces {
                 spares.extend(holders.extract_if(.., |holder| is_suspect(holder)));
             }
             let (segment, partition) =
-                (SegmentSpec::of(&stored), stored.info.partition.map(|own| own.among(partitions).start));
+                (stored.info.id, stored.info.partition.map(|own| own.among(partitions).start));
             by_input[input].push(Piece {
                 number,
                 input,
                 segment,
-                mask_files: Located::masks_of([&*stored], &latest),
                 holders,
                 spares,
                 partition,
@@ -132,13 +125,6 @@ impl Pieces {
         Self { by_input, partitions }
     }
 
-    /// Each segment of an input, with all its holders. They are the same in every attempt, unless a copy has moved.
-    pub fn segments_of(&self, input: usize) -> Vec<LocatedSegment> {
-        let firsts = self.by_input[input].iter().filter(|piece| piece.rows.start == 0);
-        let holders = |piece: &Piece| piece.holders.iter().chain(&piece.spares).cloned().sorted().collect();
-        firsts.map(|piece| LocatedSegment { holders: holders(piece), ..piece.located() }).collect()
-    }
-
     fn all(&self) -> impl Iterator<Item = &Piece> {
         self.by_input.iter().flatten()
     }
@@ -147,20 +133,15 @@ impl Pieces {
         self.all().flat_map(|piece| &piece.holders).collect()
     }
 
-    /// Each file with all its holders, once for each piece that needs it.
+    /// Each segment with all its holders, once for each of its pieces.
     pub fn copies(&self) -> impl Iterator<Item = (SegmentId, impl Iterator<Item = &String>)> {
-        self.all().flat_map(|piece| {
-            let masks = piece.mask_files.iter().map(|file| (file.id, file.holders.iter().chain(&[])));
-            masks.chain([(piece.segment.id(), piece.holders.iter().chain(&piece.spares[..]))])
-        })
+        self.all().map(|piece| (piece.segment, piece.holders.iter().chain(&piece.spares)))
     }
 
     /// The partitions that have a piece with no live holder, or of a segment that is `lost`. An unpartitioned piece has
     /// rows of them all.
     pub fn unreachable(&self, lost: &HashSet<SegmentId>) -> Vec<u32> {
-        let lost = self.all().filter(|piece| {
-            piece.holders.is_empty() || piece.segment.files().any(|file| lost.contains(&file))
-        });
+        let lost = self.all().filter(|piece| piece.holders.is_empty() || lost.contains(&piece.segment));
         let lost: Option<BTreeSet<u32>> = lost.map(|piece| piece.partition).collect();
         lost.map_or_else(|| (0..self.partitions).collect(), Vec::from_iter)
     }
@@ -252,8 +233,7 @@ struct Unread {
 
 impl Fractions {
     pub fn new(plan: &ExactPlan, progress: watch::Sender<Progress>) -> Self {
-        let rows =
-            plan.segments.iter().map(|segments| segments.iter().map(|stored| stored.info.stored_rows).sum());
+        let rows = plan.segments.iter().map(|segments| segments.iter().map(|stored| stored.info.rows).sum());
         let rows: Vec<u64> = rows.collect();
         let pieces = cut(plan).map(|(input, _, rows)| Some((input, rows.len() as u64))).collect();
         let fractions = Self { unread: Mutex::new(Unread { pieces, rows: rows.clone() }), rows, progress };
@@ -270,14 +250,6 @@ impl Fractions {
             |piece: &Option<(usize, u64)>| piece.is_some_and(|(input, _)| inputs.contains(&input));
         let numbers = self.unread.lock().pieces.iter().positions(is_theirs).map(|at| at as u32).collect_vec();
         self.count(&numbers);
-    }
-
-    pub fn note_cost(&self, attempt: uuid::Uuid, node: &str, cost: ballpark_scheduler::cost::Cost) {
-        // The next count wakes whoever watches.
-        self.progress.send_if_modified(|progress| {
-            progress.spent.insert((attempt, node.into()), cost);
-            false
-        });
     }
 
     pub fn count(&self, read: &[u32]) {
@@ -303,8 +275,7 @@ mod tests {
             Piece {
                 number,
                 input: 0,
-                segment: SegmentSpec::whole(0.into()),
-                mask_files: Vec::new(),
+                segment: 0.into(),
                 holders,
                 spares,
                 partition,

@@ -25,7 +25,7 @@ pub(crate) use self::probe::Remote;
 use crate::Program;
 use crate::lookup::Read;
 use crate::perfect::{Format, Plane};
-use crate::shuffle::{KeyFilter, ShuffleBlock};
+use crate::shuffle::{KeyFilter, Parcel};
 
 /// How a task reaches the owners. It is the one thing that a step ever waits for.
 pub trait Owners: Send + Sync {
@@ -37,7 +37,7 @@ pub trait Owners: Send + Sync {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
     pub range: u32,
-    keys: ShuffleBlock,
+    keys: Parcel,
     wants_filter: bool,
     /// If every range is a perfect hash table, a format that holds the records of all.
     format: Option<Format>,
@@ -56,19 +56,17 @@ enum Found {
     /// One for each key, in the probe's format.
     Records(Vec<Plane>),
     /// Key by key. `counts` has no columns, and in place of draws, how many rows each key has.
-    Rows { counts: ShuffleBlock, rows: ShuffleBlock },
+    Rows { counts: Parcel, rows: Parcel },
 }
 
 impl Program {
     /// Equal for two partitioned lookups, of any queries and on any workers, only if their indexes are the same.
-    /// That of one which is [not reusable](ballpark_plan::WorkerPlan::is_reusable) holds only within its query.
+    /// That of one which is [not reusable](ballpark_plan::Recipe::is_reusable) holds only within its query.
     pub fn identity_of(&self, lookup: usize, read: Read) -> Result<u128> {
-        let (worker_plan, mut hash) = (self.worker_plan(), Xxh3::new());
+        let (recipe, mut hash) = (self.recipe(), Xxh3::new());
         // Outliers depend on other lookups only by their heavy keys, which are part of their description.
-        let under = worker_plan
-            .lookups_under(lookup)
-            .into_iter()
-            .filter(|_| !worker_plan.lookups[lookup].is_of_outliers);
+        let under =
+            recipe.lookups_under(lookup).into_iter().filter(|_| !recipe.lookups[lookup].is_of_outliers);
         for at in under.chain([lookup]) {
             self.describe_lookup(at, read, &mut hash)?;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_estimate::Draw;
 use ballpark_plan::Step;
-use ballpark_storage::{Excerpt, Position, Rows, Segment};
+use ballpark_storage::{Position, Rows, Segment};
 
 use super::Chosen;
 use super::stretch::{Piece, merged};
@@ -21,12 +21,10 @@ type Labelled = Vec<(Range<u32>, u32)>;
 /// A position to seek, with its key if that is an integer.
 pub type Sought = (Position, Option<i64>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Batch {
     /// Of one input.
     pub rows: Vec<(Arc<Segment>, Labelled)>,
-    /// For some of those, an excerpt that is likely to have all their rows.
-    excerpts: Vec<Option<Arc<Excerpt>>>,
     /// If not, every draw is zero.
     pub is_labelled: bool,
     /// Absent if it is read for all of its rows.
@@ -46,10 +44,14 @@ impl Batch {
         Self { partners, home, is_labelled, ..Self::default() }
     }
 
-    /// Every row of a tree's driver at these positions.
-    pub fn at(step: &Step, segments: &Segments, positions: RangeInclusive<Position>) -> Self {
+    /// Every row of a tree's driver at these positions, or else only those that are sought there.
+    pub fn at(step: &Step, segments: &Segments, positions: Option<RangeInclusive<Position>>) -> Self {
         let of_input = |input: usize| segments[input].iter().map(move |segment| (input, segment.clone()));
-        Self::new(step.aligned_inputs().into_iter().flat_map(of_input).collect(), vec![positions], false)
+        Self::new(
+            step.aligned_inputs().into_iter().flat_map(of_input).collect(),
+            Vec::from_iter(positions),
+            false,
+        )
     }
 
     /// The rows of an aligned input at its home, and at these other positions. They are the values of `column`, if that
@@ -63,7 +65,7 @@ impl Batch {
                 self.home.iter().map(|home| segment.rows_of_slice(home)).collect::<Result<Vec<_>>>()?;
             if !sought.is_empty() {
                 // Where keys grow with time, a key can be in only one of a partition's segments.
-                let (span, range) = (segment.span(), column.and_then(|at| segment.stats(at).range));
+                let (span, range) = (segment.span(), column.and_then(|at| segment.info().columns[at].range));
                 let may_hold = |key: Option<i64>| {
                     key.zip(range).is_none_or(|(key, (low, high))| (low..=high).contains(&key))
                 };
@@ -103,31 +105,14 @@ impl Batch {
     }
 
     pub(super) fn cover(&mut self, input: usize, segment: &Arc<Segment>, pieces: Vec<Piece>) {
-        self.covered.push((input, pieces.iter().map(|(rows, _)| segment.live_rows_in(rows)).sum()));
+        self.covered.push((input, pieces.iter().map(|(rows, _)| rows.len() as u64).sum()));
         self.add(segment, pieces);
-    }
-
-    /// The same for rows that lie away from the slices' ranges.
-    pub(super) fn cover_away(
-        &mut self,
-        input: usize,
-        (segment, excerpt): (&Arc<Segment>, &Option<Arc<Excerpt>>),
-        pieces: Vec<Piece>,
-    ) {
-        self.excerpts.resize(self.rows.len(), None);
-        self.cover(input, segment, pieces);
-        self.excerpts.resize_with(self.rows.len(), || excerpt.clone());
-    }
-
-    /// Of the entry of [`Self::rows`] at this place.
-    pub fn excerpt(&self, at: usize) -> Option<&Arc<Excerpt>> {
-        self.excerpts.get(at)?.as_ref()
     }
 
     pub(super) fn cover_partners_at_home(&mut self) -> Result<()> {
         for (input, segment) in self.partners.iter() {
             for home in &self.home {
-                self.covered.push((*input, segment.live_rows_in(&segment.rows_of_slice(home)?)));
+                self.covered.push((*input, segment.rows_of_slice(home)?.len() as u64));
             }
         }
         Ok(())

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::Result;
-use ballpark_storage::{FewIntegers, Position, Rows};
+use ballpark_storage::{Position, Rows};
 
 use super::focus::{Focus, numbers};
-use crate::texts::{self, Located, Texts, Verdicts};
+use crate::texts::{self, Texts, Verdicts};
 
 /// A slice with more positions than this tells only groups of neighbours apart.
 const MOST_BITS: u32 = 22;
@@ -28,42 +28,24 @@ pub struct Choice {
     done: Option<Listed>,
     /// For each kind of [`Values`].
     verdicts: [Verdicts; 3],
-    /// Of all the values of its round.
-    located: Arc<Located>,
 }
 
 impl Choice {
-    pub fn new(focus: Focus, due: Option<&[i64]>, done: &[i64], located: Arc<Located>) -> Self {
-        Self {
-            focus,
-            due: due.and_then(Listed::new),
-            done: Listed::new(done),
-            verdicts: Default::default(),
-            located,
-        }
+    pub fn new(focus: Focus, due: Option<&[i64]>, done: &[i64]) -> Self {
+        Self { focus, due: due.and_then(Listed::new), done: Listed::new(done), verdicts: Default::default() }
     }
 
     fn among(&self, rows: &Rows, values: Values, texts: Option<&Texts>) -> Result<Rows> {
-        let (&Focus { column, is_text, .. }, is_negated) = (&self.focus, values == Values::NotDone);
+        let (Focus { column, is_text, .. }, is_negated) = (self.focus, values == Values::NotDone);
         match if values == Values::Due { &self.due } else { &self.done } {
             None if is_negated => Ok(rows.clone()),
             None => Ok(Rows::new()),
-            Some(listed) if let Some(ranges) = self.focus.ranges(listed.test()) => {
-                rows.within(column, &ranges, is_negated)
-            }
             Some(listed) if is_text => {
-                if let Some(texts) = texts
-                    && let Some(kept) =
-                        self.located.among((rows, column), texts, listed.test(), is_negated)?
-                {
-                    return Ok(kept);
-                }
                 let known = texts.map(|texts| (texts, &self.verdicts[values as usize]));
                 texts::matching(rows, column, known, |strings| {
                     listed.each(&strings).map(|it| if is_negated { !&it } else { it })
                 })
             }
-            Some(Listed { few: Some(few), .. }) => rows.among(column, few, is_negated),
             Some(listed) => {
                 let has = listed.test();
                 rows.passing(column, move |value| has(value) != is_negated, is_negated)
@@ -80,7 +62,6 @@ enum Values {
 }
 
 /// One visit.
-#[derive(Clone)]
 pub struct Chosen {
     choice: Arc<Choice>,
     /// Of the rows that were due, and of those that were done. Absent if there are no partners to count.
@@ -133,15 +114,13 @@ impl Chosen {
 struct Listed {
     slots: Vec<i64>,
     multiplier: u64,
-    /// The same values, if they suit the quicker test.
-    few: Option<FewIntegers>,
 }
 
 impl Listed {
     /// `None` if there is no value.
     fn new(values: &[i64]) -> Option<Self> {
         let slots = vec![*values.first()?; (values.len() * values.len()).max(2).next_power_of_two()];
-        let mut listed = Self { slots, multiplier: 0, few: FewIntegers::new(values) };
+        let mut listed = Self { slots, multiplier: 0 };
         while !values.iter().copied().all(listed.test()) {
             listed.multiplier = rand::random::<u64>() | 1;
             listed.slots.fill(values[0]);

@@ -56,11 +56,19 @@ impl HeavyKeys {
         }
     }
 
-    /// By the rows of each key. `hashes` gives those of the keys at some indexes.
-    pub fn by_rows(rows: &[f32], hashes: impl FnOnce(&[u32]) -> Result<Vec<Option<u64>>>) -> Result<Self> {
-        let (most, heavy) = (rows.iter().copied().fold(1.0, f32::max), rows.len().div_ceil(KEYS_PER_HEAVY));
-        let nth = |n| *rows.to_vec().select_nth_unstable_by(n, f32::total_cmp).1;
-        let usual = rows.len().checked_sub(heavy + 1).map_or(most, nth).max(1.0);
+    /// By the rows of each key. Unless they are all the keys there are, `others` says how many rows the rest may have.
+    /// `hashes` gives those of the keys at some indexes.
+    pub fn by_rows(
+        rows: &[f32],
+        others: Option<f32>,
+        hashes: impl FnOnce(&[u32]) -> Result<Vec<Option<u64>>>,
+    ) -> Result<Self> {
+        let most = rows.iter().copied().fold(others.unwrap_or(1.0), f32::max);
+        let usual = others.unwrap_or_else(|| {
+            let heavy = rows.len().div_ceil(KEYS_PER_HEAVY);
+            let nth = |n| *rows.to_vec().select_nth_unstable_by(n, f32::total_cmp).1;
+            rows.len().checked_sub(heavy + 1).map_or(most, nth).max(1.0)
+        });
         if most < WORTH_SEARCHING * usual {
             return Ok(Self::new(most, []));
         }

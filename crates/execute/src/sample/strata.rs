@@ -6,8 +6,7 @@
 //! - **By keys**, where every key is small but for a few. A slice is a range of positions, which is one long read in
 //!   each segment and holds its own partners. A unit is a key, which is a single row if the key is unique or absent.
 //!   The few *hot* keys are cut into blocks.
-//! - **By blocks** of a few rows, where keys are large or lie [unevenly](super::evenness). Partners are then sought by key.
-//!   If uneven keys must stay whole, each is drawn by itself.
+//! - **By blocks** of a few rows, where keys are large. Partners are then sought by key.
 //!
 //! Either way, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
 //!
@@ -20,12 +19,12 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Class, Sampling};
-use ballpark_plan::{Sizing, Step, Units, Widening};
-use ballpark_storage::{Excerpt, LargeKeys, PartitionId, Position, Rows, Segment};
+use ballpark_finalize::Stop;
+use ballpark_plan::{Step, Units};
+use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 
 use super::batch::Partners;
-use super::evenness::{has_holes, reads_clustered};
 use super::sizes::{Sizer, Sizes, combined, digest};
 use super::stretch::{Singles, Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
@@ -41,8 +40,6 @@ pub struct Strata {
     pub(super) positions: RangeInclusive<Position>,
     /// Whether the rows that are in no stretch are cut by keys. If not, there are none.
     pub(super) keeps_keys: bool,
-    /// Whether all the rows of a key must come in one batch.
-    pub(super) never_splits: bool,
     pub(super) block_rows: u32,
     pub(super) shares: Vec<Share>,
     pub(super) partners: Partners,
@@ -69,38 +66,13 @@ pub(super) struct Cut {
     pub large: Vec<Range<u32>>,
     /// The rows of all stretches.
     pub away: Vec<Range<u32>>,
-    /// Of those rows, if they are few.
-    pub excerpt: Option<Arc<Excerpt>>,
     digest: u128,
 }
 
 impl Cut {
-    fn new(
-        mut stretches: Vec<Stretch>,
-        singles: Vec<Singles>,
-        large: Vec<Range<u32>>,
-        away: Vec<Range<u32>>,
-    ) -> Self {
-        stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
-        stretches.shrink_to_fit();
-        Self {
-            digest: digest((&stretches, &singles)),
-            stretches,
-            singles,
-            large: large[..].into(),
-            away: away[..].into(),
-            excerpt: Excerpt::of_scattered(&away).map(Arc::new),
-        }
-    }
-
     fn bytes(&self) -> usize {
         let singles: usize = self.singles.iter().map(|singles| size_of_val(&*singles.rows)).sum();
-        let excerpt = self.excerpt.as_deref().map_or(0, Excerpt::bytes);
-        singles
-            + excerpt
-            + size_of_val(&*self.stretches)
-            + size_of_val(&*self.large)
-            + size_of_val(&*self.away)
+        singles + size_of_val(&*self.stretches) + size_of_val(&*self.large) + size_of_val(&*self.away)
     }
 }
 
@@ -138,38 +110,35 @@ impl Strata {
         let (mut partners, mut partner_rows) = (Vec::new(), Vec::new());
         for &input in aligned {
             for (segment, rows) in here(input)? {
-                partner_rows.push((input, segment.live_rows_in(&rows)));
                 partners.push((input, segment));
+                partner_rows.push((input, rows.len() as u64));
             }
         }
-        let (worker_plan, driver) = (sizer.program.worker_plan(), here(input)?);
+        let recipe = sizer.program.recipe();
         let mut designer = Designer {
             sizer,
             positions: &positions,
-            driver: (input, as_stored(&driver)),
+            driver: (input, here(input)?),
             partners: Vec::new(),
-            units: worker_plan.sizings[input].units,
+            units: recipe.sizings[input].units,
             never_splits: needs_whole_keys(step),
-            has_uneven_load: false,
-            takes_all_outliers: !worker_plan.distributions.is_empty(),
+            takes_all_outliers: !recipe.distributions.is_empty(),
         };
         let mut counts = designer.no_counts();
         let design = if sampling.is_census {
             Arc::new(designer.plain())
         } else {
-            designer.judge_evenness(step, segments, partition)?;
             for input in multiplying_inputs(step) {
-                let partner = designer.weigh((input, as_stored(&here(input)?)), &mut counts)?;
+                let partner = designer.weigh((input, here(input)?), &mut counts)?;
                 designer.partners.push(partner);
             }
             designer.remembered()?
         };
         Counts::add_all(&mut counts, &design.counts);
-        let shares = driver.into_iter().zip(&design.cuts);
+        let shares = designer.driver.1.into_iter().zip(&design.cuts);
         Ok(Self {
             input,
             keeps_keys: design.keeps_keys || design.cuts.is_empty(),
-            never_splits: needs_whole_keys(step),
             block_rows: design.block_rows,
             shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
             partners: partners.into(),
@@ -181,8 +150,8 @@ impl Strata {
 
     /// Equal only if the same rows are cut into the same units.
     pub fn digest(&self) -> u128 {
-        let shares = self.shares.iter().map(|it| (it.segment.version(), it.digest)).collect_vec();
-        let partners = self.partners.iter().map(|(input, it)| (input, it.version())).collect_vec();
+        let shares = self.shares.iter().map(|it| (it.segment.info().id, it.digest)).collect_vec();
+        let partners = self.partners.iter().map(|(input, it)| (input, it.info().id)).collect_vec();
         digest((&self.positions, self.keeps_keys, self.block_rows, shares, partners))
     }
 }
@@ -191,11 +160,6 @@ impl Strata {
 type Segmented = Vec<(Arc<Segment>, Range<u32>)>;
 /// An input, and its segments.
 type Table = (usize, Segmented);
-
-/// A design is made of every stored row, and is remembered under the files' ids. A deletion leaves its bounds true.
-fn as_stored(segments: &Segmented) -> Segmented {
-    segments.iter().map(|(segment, rows)| (segment.unmasked(), rows.clone())).collect()
-}
 
 /// Those, and the others.
 fn of_small_loads(segments: &Segmented) -> (Segmented, Segmented) {
@@ -234,58 +198,28 @@ struct Designer<'a> {
     partners: Vec<Partner>,
     units: Units,
     never_splits: bool,
-    /// Among the driver's small loads.
-    has_uneven_load: bool,
     /// A histogram knows only rows that are sampled and rows that are certain.
     takes_all_outliers: bool,
 }
 
 impl Designer<'_> {
-    fn judge_evenness(&mut self, step: &Step, segments: &Segments, partition: PartitionId) -> Result<()> {
-        for (input, filters, columns) in step.aligned_scans() {
-            let is_driver = input == self.driver.0;
-            // A joined column follows the positions if the key that leads to it does.
-            let keys =
-                self.sizer.program.worker_plan().widening_of(input).into_iter().flat_map(Widening::own_keys);
-            let columns = &columns.iter().copied().chain(keys).collect_vec();
-            for segment in segments[input].iter().filter(|it| it.info().overlaps(partition)) {
-                (self.sizer.stop)()?;
-                if self.units.may_follow_positions
-                    || !has_holes(self.sizer, segment, partition, is_driver && self.units.are_rows)?
-                        && !reads_clustered(segment, filters, columns)?
-                {
-                    continue;
-                }
-                // A small load has rows of every partition, and must not make all of them dear.
-                if is_driver && segment.info().partition.is_none() && self.can_cut_loads_apart() {
-                    self.has_uneven_load = true;
-                } else {
-                    self.units.may_follow_positions = true;
-                }
-            }
-        }
-        if self.units.may_follow_positions {
-            self.units.most_key_rows = 0;
-        }
-        Ok(())
-    }
-
-    fn can_cut_loads_apart(&self) -> bool {
-        let has_both = !self.driver.1.iter().map(|it| it.0.info().partition.is_none()).all_equal();
-        has_both && !self.never_splits && !self.units.span_loads
-    }
-
     fn remembered(&self) -> Result<Arc<Design>> {
-        let are_alike = self.units.are_rows && self.partners.is_empty() && !self.has_uneven_load;
-        if are_alike || !self.can_cut_loads_apart() {
+        // Where units are single rows, no segment's cut depends on another's. Each is then remembered by itself, and
+        // serves whatever range of dates is asked for and whatever is loaded since.
+        if self.units.are_rows && self.partners.is_empty() && self.driver.1.len() > 1 {
+            let parts: Vec<_> =
+                self.driver.1.iter().map(|share| self.of(vec![share.clone()])).try_collect()?;
+            let (cuts, mut counts) =
+                (parts.iter().flat_map(|it| it.cuts.clone()).collect(), self.no_counts());
+            parts.iter().for_each(|part| Counts::add_all(&mut counts, &part.counts));
+            return Ok(Arc::new(Design { cuts, counts, ..*parts[0] }));
+        }
+        let (small, others) = of_small_loads(&self.driver.1);
+        if small.is_empty() || others.is_empty() || self.never_splits || self.units.span_loads {
             return self.of(self.driver.1.clone());
         }
-        let settled = self.of(of_small_loads(&self.driver.1).1)?;
-        let units = Units {
-            block_rows: settled.block_rows.into(),
-            are_rows: self.units.are_rows,
-            ..Units::default()
-        };
+        let settled = self.of(others)?;
+        let units = Units { block_rows: settled.block_rows.into(), ..Units::default() };
         let by_blocks =
             Self { units, driver: (self.driver.0, Vec::new()), partners: self.partners.clone(), ..*self };
         let (mut cuts, mut of_others, mut counts) = (Vec::new(), settled.cuts.iter(), settled.counts.clone());
@@ -304,17 +238,6 @@ impl Designer<'_> {
     /// The design of some of the driver's segments, as if there were no others.
     fn of(&self, segments: Segmented) -> Result<Arc<Design>> {
         let (remembered, driver) = (&self.sizer.program.remembered, (self.driver.0, segments));
-        if self.partners.is_empty() && self.units.most_key_rows > 0 && self.keys_are_rows(&driver)? {
-            return self.of_rows(&driver.1);
-        }
-        // Rows that are cut by blocks are just as independent of other segments.
-        if self.partners.is_empty() && self.units.are_rows && driver.1.len() > 1 {
-            let parts: Vec<_> = driver.1.iter().map(|share| self.of(vec![share.clone()])).try_collect()?;
-            let (cuts, mut counts) =
-                (parts.iter().flat_map(|it| it.cuts.clone()).collect(), self.no_counts());
-            parts.iter().for_each(|part| Counts::add_all(&mut counts, &part.counts));
-            return Ok(Arc::new(Design { cuts, counts, ..*parts[0] }));
-        }
         let subject = self.subject(&driver)?;
         // Most new partners have no rows here, and then change nothing.
         let narrowed = |Partner { settled, recent }: &Partner| {
@@ -335,40 +258,6 @@ impl Designer<'_> {
         let identities = partners.iter().map(|it| [it.settled.identity, it.recent.identity]).collect_vec();
         let manner = (self.units, self.never_splits, self.takes_all_outliers);
         remembered.get_or((subject, identities, manner), || Self { driver, partners, ..*self }.design())
-    }
-
-    /// Whether no key has two rows, as when the shard key is unique or absent.
-    fn keys_are_rows(&self, table: &Table) -> Result<bool> {
-        let subject =
-            ("keys are rows", table.1.iter().map(|it| it.0.info().id).collect_vec(), self.positions);
-        let ask = || Ok((self.large_keys(table)?.are_rows(), 0));
-        Ok(self.units.are_rows || *self.sizer.program.remembered.get_or(subject, ask)?)
-    }
-
-    /// Where units are single rows, no segment's cut depends on another's. Each is then remembered by itself, and serves
-    /// whatever range of dates is asked for and whatever is loaded or deleted since.
-    fn of_rows(&self, segments: &Segmented) -> Result<Arc<Design>> {
-        let (input, mut counts, mut cuts) = (self.driver.0, self.no_counts(), Vec::new());
-        let block_rows = if self.units.are_groups { self.units.block_rows } else { 1 };
-        counts[input].unit_rows = if self.never_splits { 1.0 } else { block_rows as f32 };
-        // Only probes and quotients note anything in the counts, and so tie a cut to the numbers of a query's inputs.
-        let Sizing { probes, quotients, .. } = &self.sizer.program.worker_plan().sizings[input];
-        let inputs = (probes.len() + quotients.len() > 0).then_some((input, counts.len()));
-        let sizing = self.sizer.digest(input)?;
-        for (segment, rows) in segments {
-            let subject =
-                ("rows", sizing, self.sizer.version(input, segment)?, rows, inputs, self.takes_all_outliers);
-            let (cut, noted) = &*self.sizer.program.remembered.get_or(subject, || {
-                let mut noted = self.no_counts();
-                let sizes = &self.sizer.sizes(input, segment, rows, &mut noted)?;
-                let cut = Arc::new(Cutter::new(segment, sizes, self.takes_all_outliers).take_large_rows());
-                let bytes = cut.bytes();
-                Ok(((cut, noted), bytes))
-            })?;
-            Counts::add_all(&mut counts, noted);
-            cuts.push(cut.clone());
-        }
-        Ok(Arc::new(Design { keeps_keys: true, block_rows: block_rows as u32, cuts, counts }))
     }
 
     /// What an ordinary row's partners in this table can weigh goes into `counts`.
@@ -401,13 +290,12 @@ impl Designer<'_> {
 
     /// Equal only for the same rows with the same sizes.
     fn subject(&self, (input, segments): &Table) -> Result<u128> {
-        let ids: Vec<_> =
-            segments.iter().map(|(segment, _)| self.sizer.version(*input, segment)).try_collect()?;
+        let ids = segments.iter().map(|(segment, _)| segment.info().id).collect_vec();
         Ok(digest((input, self.sizer.digest(*input)?, ids, self.positions, self.no_counts().len())))
     }
 
     fn no_counts(&self) -> Vec<Counts> {
-        vec![Counts::default(); self.sizer.program.worker_plan().inputs.len()]
+        vec![Counts::default(); self.sizer.program.recipe().inputs.len()]
     }
 
     fn plain(&self) -> Design {
@@ -417,11 +305,11 @@ impl Designer<'_> {
 
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
-        let Units { most_key_rows, block_rows, are_groups, are_rows, may_follow_positions, .. } = self.units;
-        let large = if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
+        let Units { most_key_rows, block_rows, are_groups, are_rows, .. } = self.units;
+        let LargeKeys { mut hot, mut warm, rows_left } =
+            if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
         // Then a key's size is that of its row, and it need not be sought in the other segments.
-        let keys_are_rows = large.are_rows() && !may_follow_positions;
-        let LargeKeys { mut hot, mut warm, rows_left } = large;
+        let keys_are_rows = rows_left <= 1 && hot.is_empty() && warm.is_empty();
         let keeps_keys = self.never_splits || are_groups || rows_left.max(1) <= most_key_rows;
         let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
         // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
@@ -451,10 +339,10 @@ impl Designer<'_> {
         }
         let mut cuts = Vec::new();
         for ((segment, rows), sizes) in segments.iter().zip(&sizes) {
-            let mut cutter = Cutter::new(segment, sizes, self.takes_all_outliers);
+            let mut cutter =
+                Cutter { segment, sizes, takes_all_outliers: self.takes_all_outliers, cut: Cut::default() };
             if keeps_keys && keys_are_rows {
-                cuts.push(Arc::new(cutter.take_large_rows()));
-                continue;
+                cutter.take_large_rows();
             } else if keeps_keys {
                 let keys = heavy.keys().copied().collect_vec();
                 izip!(segment.rows_of_each(&keys)?, &heavy)
@@ -463,10 +351,6 @@ impl Designer<'_> {
                     .rows_of_each(&Vec::from_iter(hot.iter().copied()))?
                     .into_iter()
                     .for_each(|it| cutter.split(it, Unit::Row));
-                if may_follow_positions {
-                    (self.sizer.stop)()?;
-                    cutter.keep_each(rows, |key| !hot.contains(key) && !heavy.contains_key(key))?;
-                }
             } else {
                 cutter.split_all(rows);
             }
@@ -532,61 +416,44 @@ impl Designer<'_> {
     }
 }
 
-/// Makes the stretches of one segment.
-struct Cutter<'a> {
-    segment: &'a Arc<Segment>,
-    sizes: &'a Sizes,
-    takes_all_outliers: bool,
-    stretches: Vec<Stretch>,
+/// The hot and warm keys of a table, and the most rows that any other has.
+pub fn large_keys(segments: &[Arc<Segment>], partitions: u32, stop: Stop) -> Result<(Vec<Position>, u64)> {
+    let by_partition = segments.iter().into_group_map_by(|segment| segment.info().partition);
+    let (mut keys, mut most) = (Vec::new(), 1);
+    for partition in (0..partitions).map(|number| PartitionId::new(number, partitions)) {
+        let holding = partition.and_wider().map(Some).chain([None]);
+        let here = holding.filter_map(|it| by_partition.get(&it)).flatten().copied().collect_vec();
+        let large = LargeKeys::of(&here, &partition.positions(), stop)?;
+        keys.extend(&large.hot | &large.warm);
+        most = most.max(large.rows_left);
+    }
+    Ok((keys, most))
 }
 
-impl<'a> Cutter<'a> {
-    fn new(segment: &'a Arc<Segment>, sizes: &'a Sizes, takes_all_outliers: bool) -> Self {
-        Self { segment, sizes, takes_all_outliers, stretches: Vec::new() }
-    }
+/// Makes the stretches of one segment.
+struct Cutter<'a> {
+    segment: &'a Segment,
+    sizes: &'a Sizes,
+    takes_all_outliers: bool,
+    cut: Cut,
+}
 
+impl Cutter<'_> {
     /// A heavy key's rows are drawn together, in all segments.
     fn keep(&mut self, rows: Range<u32>, key: Position, size: f32) {
         self.add(rows, size, Unit::Key, mix(key.into()));
     }
 
-    /// The same for each ordinary key of these rows.
-    fn keep_each(&mut self, rows: &Range<u32>, is_ordinary: impl Fn(&Position) -> bool) -> Result<()> {
-        let (mut all, mut first) = (Rows::new(), rows.start);
-        all.push(self.segment, rows.clone());
-        for (count, key) in all.positions()?.into_iter().dedup_with_count() {
-            let rows = first..first + count as u32;
-            first = rows.end;
-            if is_ordinary(&key) {
-                self.keep(rows, key, 1.0);
-            }
-        }
-        Ok(())
-    }
-
-    /// Where every row is a unit. The large ones may be one in a hundred, so they go straight into their lists.
-    fn take_large_rows(mut self) -> Cut {
-        let mut by_size: Vec<(f32, Vec<u32>)> = Vec::new();
+    fn take_large_rows(&mut self) {
         for (rows, size) in self.sizes {
             if rows.len() > MOST_CHANCE_NEIGHBOURS {
                 self.add(rows.clone(), *size, Unit::Row, self.salt(rows, *size));
-            } else if let Some((_, alike)) = by_size.iter_mut().find(|(listed, _)| listed == size) {
-                alike.extend(rows.clone());
             } else {
-                by_size.push((*size, rows.clone().collect()));
+                for row in rows.clone().map(|row| row..row + 1) {
+                    self.add(row.clone(), *size, Unit::Lone, self.salt(&row, *size));
+                }
             }
         }
-        let mut by_class = BTreeMap::<Class, Vec<u32>>::new();
-        by_size
-            .into_iter()
-            .for_each(|(size, rows)| by_class.entry(self.class(size)).or_default().extend(rows));
-        let lone = |(class, mut rows): (Class, Vec<u32>)| {
-            rows.sort();
-            let salt = self.salt(&(rows[0]..rows[0] + 1), class.size() as f32);
-            Singles::lone(rows, class, salt)
-        };
-        let singles = by_class.into_iter().map(lone).collect();
-        Cut::new(self.stretches, singles, Vec::new(), merged(self.sizes.iter().map(|(rows, _)| rows.clone())))
     }
 
     fn salt(&self, rows: &Range<u32>, size: f32) -> u64 {
@@ -616,24 +483,23 @@ impl<'a> Cutter<'a> {
         self.split(first..rows.end, Unit::Block);
     }
 
-    fn class(&self, size: f32) -> Class {
-        if self.takes_all_outliers && size > 1.0 { Class::TAKE_ALL } else { Class::of(size) }
-    }
-
     fn add(&mut self, rows: Range<u32>, size: f32, unit: Unit, salt: u64) {
+        let class = if self.takes_all_outliers && size > 1.0 { Class::TAKE_ALL } else { Class::of(size) };
         if !rows.is_empty() {
-            self.stretches.push(Stretch { rows, class: self.class(size), unit, salt });
+            self.cut.stretches.push(Stretch { rows, class, unit, salt });
         }
     }
 
     fn finish(self) -> Cut {
-        let mut stretches = self.stretches;
+        let mut stretches = self.cut.stretches;
         let has_ordinary = stretches.iter().any(|it| it.class == Class::ORDINARY);
         let rows_of = |is_wanted: &dyn Fn(&&Stretch) -> bool| {
-            merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone()))
+            merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone())).as_slice().to_vec()
         };
         let (large, away) = (rows_of(&|it| has_ordinary && it.class != Class::ORDINARY), rows_of(&|_| true));
         let singles = Singles::take_from(&mut stretches);
-        Cut::new(stretches, singles, large, away)
+        stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
+        stretches.shrink_to_fit();
+        Cut { digest: digest((&stretches, &singles)), stretches, singles, large, away }
     }
 }

@@ -1,41 +1,34 @@
-//! An owner's part: one range's blocks to totals.
+//! An owner's part: one range's parcels to totals.
 //!
 //! The right side is indexed a *portion* at a time, as much as the owner has memory for, and the left side is
-//! looked up in each, block by block. One bit for each left row says whether it has had a partner, and
+//! looked up in each, parcel by parcel. One bit for each left row says whether it has had a partner, and
 //! after the last portion that decides its place in a semi, anti or left join. A left row of the common range
 //! meets a part of its partners at every owner. So owners return those bits as *verdicts*, and the row is
 //! settled once more, by one owner that is given them all.
 
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::Mark;
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{JoinKind, Polynomial, Side, Step};
 use ballpark_sql::Scalar;
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
-use super::block::portions;
-use super::folded::FoldedSide;
-use super::marking::weight_of_row;
-use super::matches::Matches;
-use super::{Shuffle, ShuffleBlock};
-use crate::fold::refold;
+use super::marking::{Marking, weight_of_row};
+use super::parcel::portions;
+use super::{Parcel, Shuffle};
 use crate::frame::Frame;
 use crate::join::Index;
 use crate::lineage::count_columns;
 use crate::steps::{Feed, Sink};
 use crate::{Counts, Partial, Totals};
 
-/// A folded side's hash table begins with room for no more keys than this, since millions of rows may have few.
-const MOST_EXPECTED_KEYS: usize = 250_000;
-
-/// One side's blocks.
+/// One side's parcels.
 #[derive(Clone, Default)]
 pub struct Arrivals {
     /// These have met the other side's old ones in earlier rounds.
-    pub old: Vec<ShuffleBlock>,
-    pub new: Vec<ShuffleBlock>,
+    pub old: Vec<Parcel>,
+    pub new: Vec<Parcel>,
 }
 
 /// What an owner joins in one round.
@@ -46,29 +39,19 @@ pub struct Border {
     pub common_left: Arrivals,
     pub right: Arrivals,
     /// For each side whose rows are deferred, all its keys. They tell how much a key can weigh.
-    pub keys: [Vec<ShuffleBlock>; 2],
+    pub keys: [Vec<Parcel>; 2],
     /// For each side, whether some of it is still unread. Only then does it have margins.
     pub sampled: [bool; 2],
-    /// For each side, the least chance that an ordinary unit has had of being read. It is zero for a side whose outliers
-    /// are known in another way, and so must not add to the weight of their keys.
-    pub fractions: [f64; 2],
+    /// The least chance that an ordinary left unit has had of being read.
+    pub left_fraction: f64,
 }
 
-/// A portion of one side, ready for the other's rows to be looked up in.
+/// A portion of the right side, ready for left rows to be looked up in.
 pub struct Partners {
-    index: Index,
-    /// Where the other side's old rows find the new ones.
-    new: NewRows,
+    /// For each pass, an index and how many of its rows, the first, are old.
+    indexes: Vec<(Index, u32)>,
     /// The most rows that it has of any key.
     key_rows: f32,
-}
-
-enum NewRows {
-    None,
-    /// In the same index.
-    From(u32),
-    /// Old and new rows have been summed together there.
-    Apart(Index),
 }
 
 /// For each new left row of the common range, whether it has a partner.
@@ -82,7 +65,7 @@ pub struct Encounter<'a> {
     /// The most memory for one index or one fold.
     portion: usize,
     totals: Totals,
-    /// For each new left block, the common ones last.
+    /// For each new left parcel, the common ones last.
     matched: Vec<BooleanBuffer>,
     /// The most rows that a key can have in the portions so far.
     key_rows: f32,
@@ -93,16 +76,14 @@ impl<'a> Encounter<'a> {
         if shuffle.join.kind != JoinKind::Inner && border.sampled[Right] {
             return Err(Error::bug("only an inner join can do with a sample of its right side"));
         }
-        let mut totals = Totals::new(shuffle.program.worker_plan())?;
+        let mut totals = Totals::new(shuffle.program.recipe())?;
         totals.rest_on(&shuffle.program.basis())?;
         if border.sampled == [false; 2] {
             totals.keep_only_sums();
         }
-        let matched = border.new_left().map(|block| BooleanBuffer::new_unset(block.rows())).collect();
+        let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
         let mut encounter = Self { shuffle, border, portion, totals, matched, key_rows: 0.0 };
-        if encounter.has_a_pass_for_each_side() {
-            encounter.add_right_margins()?;
-        } else if border.sampled[Right] {
+        if border.sampled[Right] {
             encounter.weigh_left_keys()?;
         }
         for side in [Left, Right] {
@@ -113,124 +94,94 @@ impl<'a> Encounter<'a> {
 
     /// Indexes the right side, one portion each time that it is asked.
     pub fn partners(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
-        let needs_no_slices = !self.border.sampled[Right] || self.has_a_pass_for_each_side();
-        match refold(self.shuffle.rows(Right)).filter(|_| needs_no_slices) {
-            Some(shape) => Either::Left(self.folded_partners(Right, &self.border.right, shape)),
-            None => Either::Right(self.partners_by_blocks()),
+        match self.shuffle.refold(Right).filter(|_| !self.border.sampled[Right]) {
+            Some(shape) => Either::Left(self.folded_partners(shape)),
+            None => Either::Right(self.partners_by_parcels()),
         }
     }
 
-    /// A side that is folded may shrink a hundredfold, so its portions are cut by what is left of it. A whole one can
+    /// A whole side that is folded may shrink a hundredfold, so its portions are cut by what is left of it. It can
     /// then be kept for the rounds to come, and each left row is looked up once.
-    fn folded_partners<'b>(
+    fn folded_partners(
         &self,
-        side: Side,
-        arrivals: &'b Arrivals,
-        shape: (Vec<Scalar>, Vec<Polynomial>),
-    ) -> impl Iterator<Item = Result<Partners>> + use<'a, 'b> {
-        let &Self { shuffle, border, portion, .. } = self;
-        let total = |of: fn(&ShuffleBlock) -> usize| {
-            arrivals.old.iter().chain(&arrivals.new).map(of).sum::<usize>().max(1)
-        };
-        let rows = total(ShuffleBlock::rows);
-        let most_entries = (portion / total(ShuffleBlock::working_bytes).div_ceil(rows)).max(1);
-        let [mut old, mut new] = [&arrivals.old, &arrivals.new].map(|it| shuffle.frames(side, it).peekable());
+        (keys, sums): (Vec<Scalar>, Vec<Polynomial>),
+    ) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        let &Self { shuffle, border: Border { right, .. }, portion, .. } = self;
+        let (mut old, mut new) = (&right.old[..], &right.new[..]);
+        let total = |of: fn(&Parcel) -> usize| old.iter().chain(new).map(of).sum::<usize>().max(1);
+        let most_keys = portion / total(Parcel::working_bytes).div_ceil(total(Parcel::rows));
         std::iter::from_fn(move || {
-            (old.peek().is_some() || new.peek().is_some()).then(|| {
-                let expected = (rows / 2).min(most_entries).min(MOST_EXPECTED_KEYS);
-                let mut folded =
-                    FoldedSide::new(shuffle, side, shape.clone(), border.sampled[side], expected);
-                let (mut prefixes, has_new) = (Vec::new(), new.peek().is_some());
-                for frames in [&mut new, &mut old] {
-                    let mut has_added = false;
-                    while let Some(frame) = frames.next_if(|_| folded.entries() < most_entries) {
-                        folded.add(&frame?)?;
-                        has_added = true;
-                    }
-                    prefixes.extend(has_added.then(|| folded.prefix()));
+            let fold = |parcels: &mut &[Parcel], most_keys| {
+                shuffle.fold_some(parcels, Marking::Certain, (&keys, &sums), most_keys)
+            };
+            (old.len() + new.len() > 0).then(|| {
+                let mut frames = vec![fold(&mut old, most_keys)?];
+                let old_rows = frames[0].rows();
+                if old.is_empty() {
+                    frames.push(fold(&mut new, most_keys.saturating_sub(old_rows))?);
                 }
-                let mut indexes = folded.into_indexes(prefixes)?;
-                let index = indexes.pop().ok_or_else(|| Error::bug("a portion has no rows"))?;
-                let alone = if has_new { NewRows::From(0) } else { NewRows::None };
-                let key_rows = heaviest_key(shuffle, side, &index, border.fractions)?;
-                Ok(Partners { index, new: indexes.pop().map_or(alone, NewRows::Apart), key_rows })
+                frames.retain(|frame| frame.rows() > 0);
+                let index =
+                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?;
+                Partners::new(shuffle, vec![(index, old_rows as u32)])
             })
         })
     }
 
-    fn partners_by_blocks(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
-        let &Self { shuffle, border: Border { right, sampled, fractions, .. }, portion, .. } = self;
-        let all = [&right.old[..], &right.new].concat();
-        let lengths: Vec<_> = portions(&all, portion).map(<[ShuffleBlock]>::len).collect();
-        let mut end = 0;
+    fn partners_by_parcels(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        let &Self { shuffle, border: Border { right, sampled, .. }, portion, .. } = self;
+        let (passes, all) = (self.passes(), [&right.old[..], &right.new].concat());
+        let lengths: Vec<_> = portions(&all, portion / passes.len()).map(<[Parcel]>::len).collect();
+        let (mut old, mut new) = (&right.old[..], &right.new[..]);
         lengths.into_iter().map(move |length| {
-            let first = end;
-            end += length;
-            let mut rows = shuffle.open_together(Right, &all[first..end])?;
-            if !sampled[Right] {
-                rows.draws.fill(Mark::default().0);
-            }
-            let old_rows: usize = right.old.iter().take(end).skip(first).map(ShuffleBlock::rows).sum();
-            let index = Index::marked(rows, &shuffle.lookup.keys, shuffle.stop)?;
-            let key_rows = heaviest_key(shuffle, Right, &index, *fractions)?;
-            Ok(Partners { index, new: NewRows::From(old_rows as u32), key_rows })
+            let old = old.split_off(..length.min(old.len())).unwrap_or_default();
+            let new = new.split_off(..length - old.len()).unwrap_or_default();
+            let index = |margins: &[bool; 2]| {
+                let (mut frames, mut rows) = (Vec::new(), [0; 2]);
+                for (parcels, rows) in [old, new].into_iter().zip(&mut rows) {
+                    let marking = Marking::of(margins[Right], sampled[Right]);
+                    shuffle.open_all(Right, parcels, marking, portion, &mut |frame| {
+                        *rows += frame.rows() as u32;
+                        frames.push(frame);
+                        Ok(())
+                    })?;
+                }
+                Ok((
+                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?,
+                    rows[0],
+                ))
+            };
+            Partners::new(shuffle, passes.iter().map(index).collect::<Result<_>>()?)
         })
     }
 
     /// Joins the left side with one portion of the right.
     pub fn meet(&mut self, partners: &Partners) -> Result<()> {
+        let Self { shuffle, border, portion, .. } = *self;
+        let join = shuffle.join;
         self.key_rows += partners.key_rows;
         self.note(Right, self.key_rows);
-        let margins = if self.has_a_pass_for_each_side() { [true, false] } else { self.border.sampled };
-        self.probe((Left, &self.border.all_left()), partners, margins)
-    }
-
-    /// The pass in which the left side is indexed. It finds the heaviest left key too.
-    fn add_right_margins(&mut self) -> Result<()> {
-        let shape =
-            refold(self.shuffle.rows(Left)).ok_or_else(|| Error::bug("the left side is not folded"))?;
-        let (border, left, mut heaviest) = (self.border, self.border.all_left(), 0.0);
-        for partners in self.folded_partners(Left, &left, shape) {
-            let partners = partners?;
-            heaviest += partners.key_rows;
-            self.probe((Right, &border.right), &partners, [false, true])?;
+        let old_left: Vec<_> = border.old_left().cloned().collect();
+        let new_left: Vec<_> = border.new_left().cloned().collect();
+        for (margins, (index, old_rows)) in self.passes().into_iter().zip(&partners.indexes) {
+            let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
+            let mut matched = std::mem::take(&mut self.matched);
+            let meet = |frame: &Frame, from_row: u32, sink: Sink| {
+                index.pair_up(join, frame, index.find(frame, &join.left_keys)?, from_row, sink)
+            };
+            self.add(margins, &mut |sink| {
+                shuffle.open_all(Left, &old_left, marking, portion, &mut |frame| {
+                    meet(&frame, *old_rows, sink).map(drop)
+                })?;
+                let mut matched = matched.iter_mut().filter(|_| join.kind != JoinKind::Inner);
+                shuffle.open_all(Left, &new_left, marking, portion, &mut |frame| {
+                    let here = meet(&frame, 0, sink)?;
+                    matched.next().into_iter().for_each(|so_far| *so_far = &*so_far | &here);
+                    Ok(())
+                })
+            })?;
+            self.matched = matched;
         }
-        self.note(Left, heaviest);
-        Ok(())
-    }
-
-    /// Joins one side's old rows with the new partners, and its new rows with all.
-    fn probe(
-        &mut self,
-        (side, rows): (Side, &Arrivals),
-        partners: &Partners,
-        margins: [bool; 2],
-    ) -> Result<()> {
-        let (shuffle, mut matched) = (self.shuffle, std::mem::take(&mut self.matched));
-        let meet = |(index, from_row): (&Index, u32), frame: Frame, sink: Sink| {
-            index.pair_up(shuffle.join, &frame, index.find(&frame, shuffle.keys(side))?, from_row, sink)
-        };
-        let all = (&partners.index, 0);
-        let new = match &partners.new {
-            NewRows::None => None,
-            NewRows::From(row) => Some((&partners.index, *row)),
-            NewRows::Apart(index) => Some((index, 0)),
-        };
-        self.add(margins, &mut |sink| {
-            if let Some(new) = new {
-                shuffle.frames(side, &rows.old).try_for_each(|frame| meet(new, frame?, sink).map(drop))?;
-            }
-            if shuffle.join.kind == JoinKind::Inner {
-                return shuffle
-                    .frames(side, &rows.new)
-                    .try_for_each(|frame| meet(all, frame?, sink).map(drop));
-            }
-            for (block, so_far) in rows.new.iter().zip(&mut matched) {
-                *so_far = &*so_far | &meet(all, shuffle.open(block)?, sink)?;
-            }
-            Ok(())
-        })?;
-        self.matched = matched;
         Ok(())
     }
 
@@ -244,14 +195,14 @@ impl<'a> Encounter<'a> {
 
     /// Settles the left rows of the common range, by the verdicts of all the owners.
     pub fn settle(mut self, verdicts: &Verdicts) -> Result<Partial> {
-        let (blocks, mut rows) = (&self.border.common_left.new, 0..);
+        let (parcels, mut rows) = (&self.border.common_left.new, 0..);
         let matched =
-            |block: &ShuffleBlock| rows.by_ref().take(block.rows()).map(|row| verdicts.get(row)).collect();
-        self.add_lone_rows(blocks, blocks.iter().map(matched).collect())?;
+            |parcel: &Parcel| rows.by_ref().take(parcel.rows()).map(|row| verdicts.get(row)).collect();
+        self.add_lone_rows(parcels, parcels.iter().map(matched).collect())?;
         self.totals.into_partial()
     }
 
-    fn add_lone_rows(&mut self, blocks: &[ShuffleBlock], matched: Vec<BooleanBuffer>) -> Result<()> {
+    fn add_lone_rows(&mut self, parcels: &[Parcel], matched: Vec<BooleanBuffer>) -> Result<()> {
         let shuffle = self.shuffle;
         if shuffle.join.kind == JoinKind::Inner {
             return Ok(());
@@ -259,28 +210,35 @@ impl<'a> Encounter<'a> {
         let nobody =
             Index::marked(shuffle.joined_up(Right, Vec::new())?, &shuffle.lookup.keys, shuffle.stop)?;
         self.add(self.border.sampled, &mut |sink| {
-            let mut rows = blocks.iter().zip(&matched);
-            rows.try_for_each(|(block, matched)| {
-                nobody.lone_rows(shuffle.join, &shuffle.open(block)?, matched, sink)
+            let mut rows = parcels.iter().zip(&matched);
+            rows.try_for_each(|(parcel, matched)| {
+                nobody.lone_rows(shuffle.join, &shuffle.open(parcel)?, matched, sink)
             })
         })
     }
 
-    /// One pass nearly always adds to the margins of both sides. But where both are folded, each has a pass in which the
-    /// other forgets its slices and folds further: a key that was in a thousand slices on both sides then makes two
-    /// thousand pairs, and not a million.
-    fn has_a_pass_for_each_side(&self) -> bool {
+    /// For each pass over the border, the sides whose margins it adds to. One pass nearly always does for both.
+    /// But where both sides are folded, each has a pass in which the other forgets its slices and folds further:
+    /// a key that was in a thousand slices on both sides then makes two thousand pairs, and not a million.
+    fn passes(&self) -> Vec<[bool; 2]> {
         let is_folded = |side| matches!(self.shuffle.rows(side), Step::Fold { .. });
-        self.border.sampled == [true; 2] && is_folded(Left) && is_folded(Right)
+        match self.border.sampled {
+            [true, true] if is_folded(Left) && is_folded(Right) => {
+                vec![[true, false], [false, true]]
+            }
+            sampled => vec![sampled],
+        }
     }
 
-    /// Runs the rest of the worker plan on some joined rows, and adds them up.
+    /// Runs the rest of the recipe on some joined rows, and adds them up.
     fn add(&mut self, margins: [bool; 2], joined: Feed) -> Result<()> {
-        let mut matches = Matches::new(self.shuffle.program.worker_plan(), &mut self.totals, margins);
-        let counts = self.shuffle.runner().meet(joined, &mut |frame| matches.add(frame))?;
-        matches.flush()?;
+        let (program, totals) = (self.shuffle.program, &mut self.totals);
+        let counts = self.shuffle.runner().meet(joined, &mut |frame| match margins {
+            [false, false] => totals.add_rows(program.recipe(), &frame),
+            _ => totals.add_matches(program.recipe(), &frame, margins),
+        })?;
         if margins[Left] {
-            self.totals.count(&counts);
+            totals.count(&counts);
         }
         Ok(())
     }
@@ -289,10 +247,11 @@ impl<'a> Encounter<'a> {
     fn weigh_left_keys(&mut self) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
         let (left, mut heaviest) = (Vec::from_iter(border.old_left().chain(border.new_left()).cloned()), 0.0);
-        for blocks in portions(&left, portion) {
+        for parcels in portions(&left, portion) {
+            let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
             let index =
-                Index::marked(shuffle.open_together(Left, blocks)?, &shuffle.join.left_keys, shuffle.stop)?;
-            heaviest += heaviest_key(shuffle, Left, &index, border.fractions)?;
+                Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys, shuffle.stop)?;
+            heaviest += heaviest_key(shuffle, Left, &index, border.left_fraction)?;
         }
         self.note(Left, heaviest);
         Ok(())
@@ -309,9 +268,12 @@ impl<'a> Encounter<'a> {
     }
 }
 
-fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, fractions: [f64; 2]) -> Result<f32> {
-    let counts = count_columns(shuffle.program.worker_plan(), shuffle.rows(side));
-    Ok(index.weights(&counts, |mark| weight_of_row(side, mark, fractions))?.into_iter().fold(0.0, f32::max))
+fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, left_fraction: f64) -> Result<f32> {
+    let counts = count_columns(shuffle.program.recipe(), shuffle.rows(side));
+    Ok(index
+        .weights(&counts, |mark| weight_of_row(side, mark, left_fraction))?
+        .into_iter()
+        .fold(0.0, f32::max))
 }
 
 impl Border {
@@ -320,33 +282,28 @@ impl Border {
         let right: usize = [&self.right.old, &self.right.new, &self.keys[Left], &self.keys[Right]]
             .into_iter()
             .flatten()
-            .map(ShuffleBlock::working_bytes)
+            .map(Parcel::working_bytes)
             .sum();
-        let left: usize = self.old_left().chain(self.new_left()).map(ShuffleBlock::working_bytes).sum();
+        let left: usize = self.old_left().chain(self.new_left()).map(Parcel::working_bytes).sum();
         if self.sampled[Right] { left.max(2 * right) } else { right }
     }
 
-    fn all_left(&self) -> Arrivals {
-        Arrivals { old: self.old_left().cloned().collect(), new: self.new_left().cloned().collect() }
-    }
-
-    fn old_left(&self) -> impl Iterator<Item = &ShuffleBlock> {
+    fn old_left(&self) -> impl Iterator<Item = &Parcel> {
         self.left.old.iter().chain(&self.common_left.old)
     }
 
-    fn new_left(&self) -> impl Iterator<Item = &ShuffleBlock> {
+    fn new_left(&self) -> impl Iterator<Item = &Parcel> {
         self.left.new.iter().chain(&self.common_left.new)
     }
 }
 
 impl Partners {
-    pub fn bytes(&self) -> usize {
-        self.index.bytes() + if let NewRows::Apart(index) = &self.new { index.bytes() } else { 0 }
+    fn new(shuffle: Shuffle, indexes: Vec<(Index, u32)>) -> Result<Self> {
+        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0, 1.0)?, indexes })
     }
 
-    /// For later rounds, in which all its rows are old.
-    pub fn aged(self) -> Self {
-        Self { new: NewRows::None, ..self }
+    pub fn bytes(&self) -> usize {
+        self.indexes.iter().map(|(index, _)| index.bytes()).sum()
     }
 }
 

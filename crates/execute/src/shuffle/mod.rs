@@ -1,36 +1,30 @@
 //! The shuffled ripple join, for two large sides of which neither is laid out by the join key.
 //!
 //! Both sides are sampled, in independent orders. A *sender* reads some slices of one side and splits the rows
-//! into *blocks* by the range of their key's hash. The *owner* of a range collects its blocks, and each round
+//! into *parcels* by the range of their key's hash. The *owner* of a range collects its parcels, and each round
 //! joins only the new border of the rectangle: new left with all right, and old left with new right.
 //!
 //! ```text
 //! routing    which range a row goes to, and which keys are too hot for one
-//! send       slices to blocks
-//! folding    whether a sender sums its rows by key
-//! block     rows as they travel
+//! send       slices to parcels
+//! parcel     rows as they travel
 //! overlap    a sample of each side's keys, which tells whether a filter would pay
 //! key_filter the keys that an owner has
-//! sift       the rows of some blocks that pass a filter
+//! sift       the rows of some parcels that pass a filter
 //! marking    what rows remember of their slices, once they are opened
 //! accumulated the rows of earlier rounds that a small round needs
-//! folded     a side that is summed by key as it is indexed
-//! matches    joined rows to totals and margins
-//! meet       blocks to totals
+//! meet       parcels to totals
 //! ```
 //!
-//! All of it is pure, down to the order of rows, so a lost block or a lost owner is simply computed again.
+//! All of it is pure, down to the order of rows, so a lost parcel or a lost owner is simply computed again.
 //! No step holds more rows open at once than its caller allows.
 
 mod accumulated;
-mod block;
-mod folded;
-mod folding;
 mod key_filter;
 mod marking;
-mod matches;
 mod meet;
 mod overlap;
+mod parcel;
 mod routing;
 mod send;
 mod sift;
@@ -38,19 +32,17 @@ mod sift;
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, JoinKind, Lookup, Side, Step};
 use ballpark_sql::Scalar;
-use bytes::Bytes;
 
 pub use self::accumulated::Accumulated;
-pub use self::block::ShuffleBlock;
 pub use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::fingerprint;
 pub use self::meet::{Arrivals, Border, Encounter, Partners, Verdicts};
 pub use self::overlap::KeySample;
+pub use self::parcel::{DAMAGED_PARCEL, Parcel};
 pub use self::routing::{Routing, Survey};
 pub use self::send::{Consignment, Sent};
 use crate::dictionary::key_hashes;
 use crate::frame::{Frame, concatenate};
-use crate::sample::{HeavyKeys, OutlierKeys};
 use crate::steps::Runner;
 use crate::{Program, Segments, Stop};
 
@@ -66,13 +58,13 @@ pub struct Shuffle<'a> {
 
 impl<'a> Shuffle<'a> {
     pub fn of(program: &'a Program, segments: &'a Segments, stop: Stop<'a>) -> Result<Self> {
-        let shuffled = program.worker_plan().shuffled();
-        let (join, lookup) = shuffled.ok_or_else(|| Error::bug("the worker plan shuffles nothing"))?;
+        let shuffled = program.recipe().shuffled();
+        let (join, lookup) = shuffled.ok_or_else(|| Error::bug("the recipe shuffles nothing"))?;
         Ok(Self { program, join, lookup, segments, stop })
     }
 
     fn runner(self) -> Runner<'a> {
-        self.program.runner(self.stop)
+        self.program.runner(self.segments, self.stop)
     }
 
     fn rows(self, side: Side) -> &'a Step {
@@ -92,22 +84,15 @@ impl<'a> Shuffle<'a> {
         key_hashes(&frame.keys(self.keys(side))?, frame.rows())
     }
 
-    fn open(self, block: &ShuffleBlock) -> Result<Frame> {
+    fn open(self, parcel: &Parcel) -> Result<Frame> {
         (self.stop)()?;
-        block.open()
+        parcel.open()
     }
 
     fn joined_up(self, side: Side, frames: Vec<Frame>) -> Result<Frame> {
         let draws = frames.iter().map(|frame| &frame.draws[..]).collect::<Vec<_>>().concat();
         let columns: Vec<_> =
             frames.into_iter().filter(|frame| frame.rows() > 0).map(|frame| frame.columns).collect();
-        Ok(Frame::new(concatenate(&columns, &self.rows(side).types(self.program.worker_plan()))?, draws))
+        Ok(Frame::new(concatenate(&columns, &self.rows(side).types(self.program.recipe()))?, draws))
     }
-}
-
-/// The most that outliers add to the weight of any key, from the pieces of their lookup.
-pub fn greatest_excess(pieces: &[Bytes]) -> Result<f32> {
-    let pieces = pieces.iter().map(|piece| postcard::from_bytes::<OutlierKeys>(piece).map_err(Error::bug));
-    let pieces = pieces.collect::<Result<Vec<_>>>()?;
-    Ok(HeavyKeys::new(0.0, pieces.into_iter().flat_map(|piece| piece.excess)).most())
 }

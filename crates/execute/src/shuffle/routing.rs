@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
 /// A range is meant to have no more right rows than this, so that its index is quick and fits in one portion.
-const RANGE_ROWS: u64 = 192 << 10;
+const RANGE_ROWS: u64 = 512 << 10;
 /// With more than this, too many keys would share a fingerprint.
 const MOST_RANGE_ROWS: u64 = 16 << 20;
 const MOST_RANGES: u64 = 1024;
@@ -114,14 +114,13 @@ impl Routing {
     ) -> Vec<Vec<u32>> {
         let usual = hashes.len() / self.ranges as usize * 9 / 8;
         let mut ranges: Vec<_> = (0..=self.ranges).map(|_| Vec::with_capacity(usual)).collect();
-        let range_of = |hash: u64| (((hash >> 32) * u64::from(self.ranges)) >> 32) as u32;
         let mut anywhere = || {
             *turn = (*turn + 1) % self.ranges;
             *turn
         };
         for (row, hash) in (0..).zip(hashes) {
             let range = match hash.map(|hash| (hash, self.spread_side(hash))) {
-                Some((hash, None)) => range_of(hash),
+                Some((hash, None)) => (((hash >> 32) * u64::from(self.ranges)) >> 32) as u32,
                 Some((_, Some(spread))) if spread != side => self.ranges,
                 None if !keeps_unmatched => continue,
                 _ => anywhere(),
@@ -133,9 +132,6 @@ impl Routing {
 
     /// The rows that are dealt in turn, or that owners know by their place in the common range.
     pub(super) fn by_order(&self, hashes: &[Option<u64>], keeps_unmatched: bool) -> Vec<u32> {
-        if self.hot.is_empty() && !keeps_unmatched {
-            return Vec::new();
-        }
         let is_so =
             |hash: &Option<u64>| hash.map_or(keeps_unmatched, |hash| self.spread_side(hash).is_some());
         (0..).zip(hashes).filter(|(_, hash)| is_so(hash)).map(|(row, _)| row).collect()

@@ -89,7 +89,7 @@ impl Context {
                     Some(_) => is_rank && cell.low.or(cell.high).is_some(),
                     None => presence(row as usize) == Presence::Never,
                 };
-                if !is_excused && asked.counts(field) {
+                if !is_excused {
                     *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
                 }
             }
@@ -108,7 +108,8 @@ impl Context {
             && !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
-        let error = asked.error_of(errors.into_iter().flatten()).filter(|_| are_keys_settled && are_largest);
+        let error =
+            errors.into_iter().flatten().reduce(worse).flatten().filter(|_| are_keys_settled && are_largest);
         let error = error.filter(|error| has_all_rows || error.stated > CERTAIN);
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
         Ok(Answer {

@@ -31,7 +31,7 @@ use crate::delta::Presence;
 const BY_ESTIMATES: Doubt = "its window is ordered or partitioned by estimates";
 
 /// The row that a value is copied from, and whether that will stay so.
-type CopiedRow = (Option<u32>, bool);
+type Source = (Option<u32>, bool);
 
 pub fn window(mut input: Relation, node: &Window) -> Planned<Relation> {
     let (mut columns, name) = (Vec::new(), input.context.name());
@@ -205,7 +205,7 @@ impl<'a> Sorted<'a> {
     }
 
     /// For LAG and its kin, if that can be known.
-    fn sources(&self, name: &str) -> Planned<Option<Vec<CopiedRow>>> {
+    fn sources(&self, name: &str) -> Planned<Option<Vec<Source>>> {
         let neighbours = self.neighbours();
         let offset = self.params.args.get(1).map_or(Some(1.0), |offset| count(offset.as_literal()?));
         let may_be_complete =
@@ -213,7 +213,7 @@ impl<'a> Sorted<'a> {
         let Some(offset) = offset.filter(|_| may_be_complete && self.params.null_treatment.is_none()) else {
             return Ok(None);
         };
-        let mut sources: Vec<CopiedRow> = Vec::new();
+        let mut sources: Vec<Source> = Vec::new();
         if let "lag" | "lead" = name {
             let step = if name == "lag" { -offset } else { offset };
             for (rows, missing) in &self.partitions {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,6 @@ use crate::name_mapping::MappedField;
 use crate::store::{is_remote, is_same_bucket, without_secrets};
 use crate::{Options, bad_file};
 
-/// Each costs a reading of the log.
-const MOST_VERSIONS_BACK: usize = 200;
 const MOST_RANGES: u64 = 1024;
 /// A group of files is described in one request, and a coordinator takes none over 64 MiB.
 const ENOUGH_DESCRIPTION_BYTES: usize = 24 << 20;
@@ -59,7 +57,7 @@ pub struct File {
 }
 
 /// A column as a Delta or Iceberg table declares it. Files may lack it, or have it under an older name.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Declared {
     pub name: String,
     pub data_type: DataType,
@@ -81,8 +79,6 @@ pub struct Listing {
     /// The folder of an Iceberg table, which its source need not name.
     pub table_folder: Option<String>,
     pub(crate) declared: Option<Vec<Declared>>,
-    /// The place and the version of a Delta table.
-    delta: Option<(String, u64)>,
     /// The name of each of a table's fields, by an id that it keeps for life.
     fields: BTreeMap<i32, String>,
     /// The folders that were searched, each with its pattern.
@@ -160,7 +156,7 @@ pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
     }
     if listing.declared.is_some() && sources.len() > 1 {
         return Err(Error::user(
-            Code::BadRequest,
+            "bad_request",
             "load a Delta or Iceberg table by itself, with no other files",
         ));
     }
@@ -212,20 +208,6 @@ impl Listing {
             }
             _ => version == recorded,
         }
-    }
-
-    /// The files that its Delta table had when it had just these, at these versions, and the columns that it has now.
-    /// `None` if it is no Delta table, or was not so lately.
-    pub fn files_when(&self, loaded: &BTreeMap<String, String>) -> Option<Vec<File>> {
-        let (place, latest) = self.delta.as_ref()?;
-        let earlier = (0..*latest).rev().take(MOST_VERSIONS_BACK).map_while(|version| {
-            let mut then = Self::default();
-            delta::list(place, Some(version), &mut then).ok()?;
-            (then.declared == self.declared).then_some(then.files)
-        });
-        let is_loaded =
-            |file: &File| loaded.get(file.name()).is_some_and(|it| self.is_unchanged(&file.version, it));
-        earlier.into_iter().find(|files| files.len() == loaded.len() && files.iter().all(is_loaded))
     }
 
     /// Differs whenever any of its rows or columns may.
@@ -293,7 +275,7 @@ impl Listing {
         let mut files = match found {
             Found::Pipe(pipe) => return self.add_copy(source, pipe),
             Found::Folder if options.format.is_none() && delta::is_at(place)? => {
-                return delta::list(place, None, self);
+                return delta::list(place, self);
             }
             Found::Folder if options.format.is_none() && iceberg::is_at(place)? => {
                 return iceberg::list_by_hint(place, self);

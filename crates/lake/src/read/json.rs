@@ -4,14 +4,11 @@
 //! they were written and parsed like those of CSV, because Arrow's reader cuts 1.5 down to fit an integer without a word.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::io::BufRead;
 use std::sync::LazyLock;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::kernels::zip::zip;
-use arrow::datatypes::DataType;
-use ballpark_error::{Code, Error, Result};
+use arrow::array::RecordBatch;
+use ballpark_error::Result;
 use ballpark_storage::LogicalType;
 use indexmap::{IndexMap, IndexSet};
 use regex::bytes::{Captures, Regex};
@@ -19,7 +16,6 @@ use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::debezium::Debezium;
 use super::sniff::{NOT_UTF8, Text, skip_line, unread};
 use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
 use crate::reading::{Assembly, Column};
@@ -40,33 +36,18 @@ pub struct ObjectCutter {
     file: Text,
     next_row: u64,
     in_array: bool,
-    /// Present if each object is a record of a change to a row.
-    records: Option<Box<Debezium>>,
-    /// The last record's rows that have yet to be taken.
-    waiting: std::vec::IntoIter<String>,
 }
 
 impl ObjectCutter {
-    pub fn new(file: Text, records: Option<Debezium>) -> Self {
-        Self {
-            file,
-            next_row: 1,
-            in_array: false,
-            records: records.map(Box::new),
-            waiting: Default::default(),
-        }
-    }
-
-    /// The types that the records so far have declared for their columns.
-    pub fn into_declared_types(self) -> HashMap<String, DataType> {
-        self.records.map(|records| records.types).unwrap_or_default()
+    pub fn new(file: Text) -> Self {
+        Self { file, next_row: 1, in_array: false }
     }
 
     pub fn next_batch(&mut self) -> Result<Option<Objects>> {
         let mut objects = Objects { first_row: self.next_row, text: Vec::new(), ends: Vec::new() };
         while objects.ends.len() < BATCH_ROWS / 4 && objects.text.len() < BATCH_BYTES {
             if !self
-                .cut_row(&mut objects.text)
+                .cut(&mut objects.text)
                 .map_err(|error| error.during(format_args!("row {}", self.next_row)))?
             {
                 break;
@@ -75,22 +56,6 @@ impl ObjectCutter {
             self.next_row += 1;
         }
         Ok((!objects.ends.is_empty()).then_some(objects))
-    }
-
-    /// Adds the next row's object, unless the file has ended.
-    fn cut_row(&mut self, text: &mut Vec<u8>) -> Result<bool> {
-        let start = text.len();
-        loop {
-            if let Some(row) = self.waiting.next() {
-                text.extend_from_slice(row.as_bytes());
-                return Ok(true);
-            }
-            if !self.cut(text)? {
-                return Ok(false);
-            }
-            let Some(records) = &mut self.records else { return Ok(true) };
-            self.waiting = records.rows_of(&text.split_off(start))?.into_iter();
-        }
     }
 
     /// Adds the next object, unless the file has ended. Only its braces and quotes are looked at here.
@@ -103,7 +68,6 @@ impl ObjectCutter {
                 (Some(b'['), false) | (Some(b']'), true) => self.in_array = !self.in_array,
                 (Some(b' ' | b'\t' | b'\r' | b'\n'), _) | (Some(b','), true) => {}
                 (Some(b'#' | b'/'), _) if self.skip_comment()? => continue,
-                (Some(b'n'), _) if self.records.is_some() && self.skip_null()? => continue,
                 _ => return Err(bad_file("it is not a JSON object; each row must be one, as {\"id\": 1}")),
             }
             self.file.consume(1);
@@ -139,17 +103,6 @@ impl ObjectCutter {
             }
         }
         Err(bad_file("it is longer than 16 MiB; is a quote or a brace left open?"))
-    }
-
-    /// Passes over a `null`, which is how Kafka's tombstones are printed. Returns whether this is one.
-    fn skip_null(&mut self) -> Result<bool> {
-        for letter in b"null" {
-            if unread(&mut self.file)?.first() != Some(letter) {
-                return Ok(false);
-            }
-            self.file.consume(1);
-        }
-        Ok(true)
     }
 
     /// Passes over a line that starts with `#` or `//`. Returns whether this is one.
@@ -193,14 +146,9 @@ pub type Cells<'a> = IndexMap<String, Vec<Option<Cell<'a>>>>;
 impl Objects {
     /// `keeps_whole` says which objects are not to be flattened. With the cells come the fields that were `{}`, and so gave none.
     pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<(Cells<'_>, IndexSet<String>)> {
-        self.flatten(keeps_whole).map(|flattened| (flattened.cells, flattened.empty))
-    }
-
-    fn flatten<'b>(&self, keeps_whole: &'b dyn Fn(&str) -> bool) -> Result<Flattening<'_, 'b>> {
         let mut flattening = Flattening {
             cells: Cells::new(),
             empty: IndexSet::new(),
-            nulls: Vec::new(),
             name: String::new(),
             row: 0,
             keeps_whole,
@@ -212,66 +160,33 @@ impl Objects {
             added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
         }
         flattening.cells.values_mut().for_each(|cells| cells.resize(self.ends.len(), None));
-        Ok(flattening)
+        Ok((flattening.cells, flattening.empty))
     }
 }
 
 pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let reading: &Reading = &assembly.reading;
     // A field may hold an object in some rows and a plain value in others. It then has columns for both.
-    let keeps_whole = |name: &str| reading.keeps_whole(name) && !reading.has_fields(name);
-    let Flattening { cells, nulls, .. } = objects.flatten(&keeps_whole)?;
-    let has_default = |name: &str| {
-        let column = reading.column_for(name).ok().flatten();
-        column.and_then(|at| reading.columns[at].default.as_ref()?.text()).is_some()
-    };
-    let mut fields = Vec::from_iter(cells.iter().zip(&nulls));
-    fields.retain(|((name, cells), _)| cells.iter().any(Option::is_some) || has_default(name));
-    let bound = reading.bind(&Vec::from_iter(fields.iter().map(|((name, _), _)| String::clone(name))))?;
-    let fields = fields.into_iter().zip(bound).filter_map(|(field, at)| Some((field, at?)));
-    let columns = fields.map(|(((name, cells), nulls), at)| {
-        let column = &reading.columns[at];
-        let is_json =
-            column.logical_type == Some(LogicalType::Json) || reading.options.is_named_json(&column.name);
-        let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
-        // Whichever notation the strings have, a number of JSON has a decimal point.
-        let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
-        let parsed = values::parse_some_plain(values, column, is_plain);
-        let parsed = parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?;
-        require_no_versions(cells, column)?;
-        if !has_default(name) {
-            return Ok((at, parsed));
-        }
-        let is_omitted = |row: usize| cells[row].is_none() && nulls.binary_search(&row).is_err();
-        let omitted = BooleanArray::from(Vec::from_iter((0..cells.len()).map(is_omitted)));
-        Ok((at, zip(&omitted, &column.omitted(cells.len())?, &parsed)?))
-    });
+    let (mut cells, _) = objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
+    cells.retain(|_, cells| cells.iter().any(Option::is_some));
+    let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
+    let columns =
+        cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
+            let column = &reading.columns[at];
+            let is_json =
+                column.logical_type == Some(LogicalType::Json) || reading.options.is_named_json(&column.name);
+            let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
+            // Whichever notation the strings have, a number of JSON has a decimal point.
+            let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
+            let parsed = values::parse_some_plain(values, column, is_plain);
+            Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?))
+        });
     assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())
-}
-
-fn require_no_versions(
-    cells: &[Option<Cell>],
-    Column { name, data_type, version_check, .. }: &Column,
-) -> Result<()> {
-    let strings = cells.iter().flatten().filter(|cell| cell.is_string).map(|cell| &*cell.text);
-    let Some(value) = version_check.as_ref().and_then(|check| check.first_changed(strings)) else {
-        return Ok(());
-    };
-    let advice = format!(
-        "give --type {name}=VARCHAR to the load that makes the table, or --type {name}={} if they are amounts",
-        ballpark_sql::type_name(data_type)
-    );
-    Err(Error::user(
-        Code::UnforeseenValue,
-        format!("column {name:?}: {value:?} may be a version or an amount; {advice}"),
-    ))
 }
 
 struct Flattening<'a, 'b> {
     cells: Cells<'a>,
     empty: IndexSet<String>,
-    /// For each of the cells' fields, the rows that say `null`. The others that have no cell leave the field out.
-    nulls: Vec<Vec<usize>>,
     /// Of the field at hand.
     name: String,
     row: usize,
@@ -326,8 +241,6 @@ impl<'a> Flattening<'a, '_> {
         if cells.len() > self.row {
             return Err(bad_file(format!("it has the field {name:?} twice")));
         }
-        self.nulls.resize(self.nulls.len().max(at + 1), Vec::new());
-        self.nulls[at].extend(cell.is_none().then_some(self.row));
         cells.resize(self.row, None);
         cells.push(cell);
         Ok(())
@@ -335,26 +248,26 @@ impl<'a> Flattening<'a, '_> {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Unescaped<'a>(#[serde(borrow)] pub Cow<'a, str>);
+struct Unescaped<'a>(#[serde(borrow)] Cow<'a, str>);
 
 /// Unlike a map, it keeps a key that is repeated.
 #[derive(Default)]
-pub(super) struct Members<'a>(pub Vec<(Unescaped<'a>, &'a RawValue)>);
+struct Members<'a>(Vec<(Unescaped<'a>, &'a RawValue)>);
 
-impl<'de: 'a, 'a> Deserialize<'de> for Members<'a> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_map(Self::default())
     }
 }
 
-impl<'de: 'a, 'a> Visitor<'de> for Members<'a> {
+impl<'a> Visitor<'a> for Members<'a> {
     type Value = Self;
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
         while let Some(member) = map.next_entry()? {
             self.0.push(member);
         }

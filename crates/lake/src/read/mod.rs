@@ -2,7 +2,6 @@
 
 mod calendar;
 pub(crate) mod csv;
-pub mod debezium;
 mod encoding;
 mod footer;
 pub(crate) mod json;
@@ -12,7 +11,6 @@ mod pages;
 pub(crate) mod parquet;
 pub(crate) mod sniff;
 pub(crate) mod values;
-mod workbook;
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -33,18 +31,16 @@ const BATCH_BYTES: usize = 8 << 20;
 /// Without a limit, one stray quote would pull the rest of the file into memory.
 const MAX_ROW_BYTES: u64 = 16 << 20;
 const BATCHES_AHEAD: usize = 4;
-/// Of a workbook, which is read into memory, and of an upload. A small file may unpack to any size.
-const MOST_UNPACKED_BYTES: u64 = 256 << 20;
 
 /// Yields the file's rows in order. It ends after its first error.
 struct FileReader {
     name: String,
     object: Arc<Object>,
-    source: Option<Reader>,
+    source: Option<Source>,
     bytes_read: u64,
 }
 
-enum Reader {
+enum Source {
     Parquet(Box<parquet::Batches>),
     Text(Box<dyn Iterator<Item = Result<RecordBatch>> + Send>),
 }
@@ -86,18 +82,18 @@ impl Reading {
         let source = guarded(file.name(), &object, || {
             let assembly = Arc::new(Assembly::new(self, file)?);
             Ok(match sniff::open(file, &object, self)? {
-                Opened::Parquet(parquet) => Reader::Parquet(Box::new(parquet.batches(file, assembly)?)),
-                _ if is_later_range => Reader::Text(Box::new(std::iter::empty())),
+                Opened::Parquet(parquet) => Source::Parquet(Box::new(parquet.batches(file, assembly)?)),
+                _ if is_later_range => Source::Text(Box::new(std::iter::empty())),
                 Opened::Csv(mut reader) => {
                     self.options
                         .require_spared(&Vec::from_iter(reader.names.iter().map(|it| (it, it.len()))))?;
                     let bound = self.bind_all(&reader.names, file)?;
-                    let parse = move |records: Arc<_>| csv::parse(&records, &bound, &assembly);
-                    Reader::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                    let parse = move |records| csv::parse(&records, &bound, &assembly);
+                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }
                 Opened::Json(mut reader) => {
                     let parse = move |objects| json::parse(&objects, &assembly);
-                    Reader::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }
             })
         })?;
@@ -113,8 +109,8 @@ impl Iterator for FileReader {
         let batch = guarded(&self.name, object, || {
             let batch;
             (batch, self.bytes_read) = match source {
-                Reader::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
-                Reader::Text(batches) => {
+                Source::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
+                Source::Text(batches) => {
                     (batches.next().transpose()?, object.position.load(Ordering::Relaxed))
                 }
             };
@@ -130,12 +126,6 @@ impl Iterator for FileReader {
 /// They are joined though their results are not wanted. To detach a thread that is just ending can crash glibc.
 struct Threads<T>(VecDeque<thread::JoinHandle<T>>);
 
-impl<T> Threads<T> {
-    fn join_first(&mut self) -> Option<T> {
-        Some(self.0.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
-    }
-}
-
 impl<T> Drop for Threads<T> {
     fn drop(&mut self) {
         self.0.drain(..).for_each(|thread| drop(thread.join()));
@@ -150,14 +140,15 @@ fn in_parallel<T: Send + 'static>(
 ) -> impl Iterator<Item = Result<RecordBatch>> {
     let (parse, mut parsing) = (Arc::new(parse), Threads(VecDeque::new()));
     std::iter::from_fn(move || {
-        while parsing.0.len() < BATCHES_AHEAD {
+        let Threads(parsing) = &mut parsing;
+        while parsing.len() < BATCHES_AHEAD {
             let (Some(rows), parse) = (cut().transpose(), parse.clone()) else { break };
             match rows {
-                Ok(rows) => parsing.0.push_back(thread::spawn(move || parse(rows))),
+                Ok(rows) => parsing.push_back(thread::spawn(move || parse(rows))),
                 Err(error) => return Some(Err(error)),
             }
         }
-        parsing.join_first()
+        Some(parsing.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
     })
 }
 

@@ -14,13 +14,13 @@ use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
 use ballpark_storage::{LogicalType, convert, disguise_of, stored_type, undictionary, widens};
 
 use super::calendar::Calendar;
 use super::values;
-use crate::options::FileColumn;
+use crate::options::Source;
 use crate::reading::{Column, Origin};
 
 pub const UUID: DataType = DataType::FixedSizeBinary(16);
@@ -35,7 +35,7 @@ pub struct Leaf {
     disguise: Option<String>,
     /// Which field of the struct, at each level.
     path: Vec<usize>,
-    /// As in [`FileColumn`].
+    /// As in [`Source`].
     outermost: usize,
 }
 
@@ -94,7 +94,7 @@ fn disguise_in(field: &Field) -> Option<&str> {
 }
 
 impl Leaf {
-    pub(crate) fn source(&self) -> FileColumn<'_> {
+    pub(crate) fn source(&self) -> Source<'_> {
         (&self.name, self.outermost)
     }
 
@@ -108,7 +108,7 @@ impl Leaf {
                 None => format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE"),
             };
             Error::user(
-                Code::BadSchema,
+                "bad_schema",
                 format!("column {name:?} is {data_type}, which is not stored; {advice}"),
             )
         })
@@ -127,7 +127,7 @@ impl Leaf {
         let message = format!(
             "column {name:?} is {from}, but the table's is {to}; convert it with --type '{name}={to}'"
         );
-        Err(Error::user(Code::SchemaMismatch, message))
+        Err(Error::user("schema_mismatch", message))
     }
 
     pub fn read(&self, root: &ArrayRef, column: &Column, calendar: Calendar) -> Result<ArrayRef> {
@@ -177,7 +177,7 @@ fn renamed(values: ArrayData, to: &DataType) -> Result<ArrayData> {
 fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
     let strictly = |values: &ArrayRef, to| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
-        cast_with_options(values, to, &options).map_err(|error| Error::user(Code::BadValue, error))
+        cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
     };
     let to = &column.data_type;
     if values.data_type().is_null() {
@@ -198,19 +198,19 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
     }
     let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;
     if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {
-        return Err(Error::user(Code::BadValue, "a value is not a whole number"));
+        return Err(Error::user("bad_value", "a value is not a whole number"));
     }
     if *to == DataType::Boolean
         && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0
     {
-        return Err(Error::user(Code::BadValue, "a value is neither 0 nor 1"));
+        return Err(Error::user("bad_value", "a value is neither 0 nor 1"));
     }
     let infinities = |floats: &ArrayRef| -> Result<usize> {
         let doubles = cast(floats, &DataType::Float64)?;
         Ok(doubles.as_primitive::<Float64Type>().iter().flatten().filter(|it| it.is_infinite()).count())
     };
     if to.is_floating() && values.data_type().is_floating() && infinities(&converted)? > infinities(values)? {
-        return Err(Error::user(Code::BadValue, format!("a value is too large for {}", type_name(to))));
+        return Err(Error::user("bad_value", format!("a value is too large for {}", type_name(to))));
     }
     Ok(converted)
 }
@@ -234,7 +234,6 @@ pub fn logical_type(data_type: &DataType) -> Option<LogicalType> {
         DataType::Dictionary(_, values) => logical_type(values),
         DataType::Time32(_) | DataType::Time64(_) => Some(LogicalType::Time),
         &UUID => Some(LogicalType::Uuid),
-        DataType::Timestamp(_, Some(_)) => Some(LogicalType::Instant),
         other => other.is_nested().then_some(LogicalType::Json),
     }
 }
@@ -257,7 +256,7 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
     // An encoder looks at all the items that its lists were cut from.
     let values = &take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
     let mut encoder =
-        make_encoder(&field, values, &options).map_err(|error| Error::user(Code::BadValue, error))?;
+        make_encoder(&field, values, &options).map_err(|error| Error::user("bad_value", error))?;
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
     for row in 0..values.len() {
         text.clear();

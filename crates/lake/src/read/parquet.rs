@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use arrow::error::ArrowError;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, rows_within};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
@@ -64,13 +64,6 @@ impl ParquetFile {
             table_file::require_plain(file.name(), footer.metadata().file_metadata(), &fields)?;
         }
         Ok(Self { chunks, footer, fields })
-    }
-
-    /// How many columns it stores, and the bytes that its footer says they unpack to.
-    pub fn size(&self) -> (usize, u64) {
-        let chunks = self.footer.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
-        let bytes = chunks.map(|chunk| chunk.uncompressed_size() as u64).fold(0, u64::saturating_add);
-        (self.footer.parquet_schema().num_columns(), bytes)
     }
 
     /// Each with the index of its top-level field.
@@ -128,7 +121,7 @@ impl ParquetFile {
             if times.iter().any(|time| time.to_nanos() != time.to_micros().wrapping_mul(1000)) {
                 let advice = format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond");
                 return Err(Error::user(
-                    Code::BadValue,
+                    "bad_value",
                     format!("row {row}: column {name:?}: a time has nanoseconds; {advice}"),
                 ));
             }
@@ -363,10 +356,6 @@ fn in_safer_types(footer: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
                     if let DataType::Timestamp(_, zone) = &**values =>
                 {
                     DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-                }
-                // It would look for a length before each of these, which Parquet does not store.
-                (DataType::Dictionary(_, values), _) if matches!(**values, DataType::FixedSizeBinary(_)) => {
-                    values.as_ref().clone()
                 }
                 (DataType::Utf8 | DataType::LargeUtf8, _) => DataType::Utf8View,
                 _ => leaf.clone(),

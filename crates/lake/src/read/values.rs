@@ -6,11 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 use ballpark_sql::dialect::outgrows_float;
 use ballpark_sql::type_name;
 
 use super::notation::{Amount, PERCENT, WrittenDate};
+use crate::UNFORESEEN;
 use crate::options::DecimalMark;
 use crate::reading::{Column, Origin};
 use crate::survey::{Kind, is_number_or_date};
@@ -63,10 +64,7 @@ impl Misfit {
             ),
             _ => format!("mend it, or give --null {value:?} if it means NULL"),
         };
-        Error::user(
-            Code::UnforeseenValue,
-            format!("column {name:?}: {value:?} does not fit {sql_type}; {advice}"),
-        )
+        Error::user(UNFORESEEN, format!("column {name:?}: {value:?} does not fit {sql_type}; {advice}"))
     }
 }
 

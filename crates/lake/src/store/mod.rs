@@ -11,7 +11,7 @@ use std::io::Read;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use moka::sync::Cache;
 use object_store::azure::MicrosoftAzureBuilder;
@@ -67,7 +67,7 @@ impl Places {
 
 /// `s3://bucket`, and the rest. A key with `..` in it is refused.
 pub(crate) fn split(place: &str) -> Result<(&str, Path)> {
-    let refusal = |why: &str| Error::user(Code::BadRequest, format!("{}: {why}", without_secrets(place)));
+    let refusal = |why: &str| Error::user("bad_request", format!("{}: {why}", without_secrets(place)));
     let Some((scheme, rest)) = place.split_once("://").filter(|_| is_remote(place)) else {
         return Err(refusal("this is not a place in an object store, such as s3://bucket/folder"));
     };
@@ -85,7 +85,7 @@ pub(crate) fn store_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
         LazyLock::new(|| Cache::builder().time_to_live(CLIENT_LIFETIME).build());
     let (bucket, key) = split(place)?;
     let store = STORES.try_get_with_by_ref(bucket, || connect(bucket));
-    Ok((store.map_err(|error| Error::user(Code::BadStore, without_secrets(error)))?, key))
+    Ok((store.map_err(|error| Error::user("bad_store", without_secrets(error)))?, key))
 }
 
 fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
@@ -127,7 +127,7 @@ pub fn upload(place: &str, mut content: impl Read) -> Result<()> {
     use tokio::io::AsyncWriteExt;
     let (store, key) = store_of(place)?;
     let mut writer = BufWriter::new(store, key);
-    let unreachable = |error| Error::transient(Code::StoreUnreachable, without_secrets(error));
+    let unreachable = |error| Error::transient("store_unreachable", without_secrets(error));
     let mut write = || {
         loop {
             let mut chunk = Vec::new();
@@ -156,12 +156,12 @@ pub(crate) fn failure(error: object_store::Error) -> Error {
     let is_refusal = matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
         || causes(&error).any(|cause| cause.is::<ListingRefused>());
     match error {
-        NotFound { .. } => Error::user(Code::BadFile, "the store has no such object"),
+        NotFound { .. } => Error::user("bad_file", "the store has no such object"),
         Precondition { .. } => changed(),
         _ if is_refusal => {
-            Error::user(Code::BadStore, format!("the store refused; check the credentials ({detail})"))
+            Error::user("bad_store", format!("the store refused; check the credentials ({detail})"))
         }
-        _ => Error::transient(Code::StoreUnreachable, format!("the store failed ({detail})")),
+        _ => Error::transient("store_unreachable", format!("the store failed ({detail})")),
     }
 }
 
@@ -181,7 +181,7 @@ pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 pub(crate) fn changed() -> Error {
-    Error::user(Code::SourceChanged, "it changed while it was being loaded; load it once it is whole")
+    Error::user("source_changed", "it changed while it was being loaded; load it once it is whole")
 }
 
 /// A URL may carry a password, or a signature in its query, and a store's refusal may quote the whole request.

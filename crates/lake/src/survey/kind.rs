@@ -89,7 +89,7 @@ pub fn is_number_or_date(value: &str) -> bool {
 }
 
 pub fn refusal(column: &str, why: impl std::fmt::Display, advice: impl std::fmt::Display) -> Error {
-    Error::user(ballpark_error::Code::BadValue, format!("column {column:?}: {why}; {advice}"))
+    Error::user("bad_value", format!("column {column:?}: {why}; {advice}"))
 }
 
 /// A value as the file has it.
@@ -241,9 +241,6 @@ impl Tally {
             "give --null {:?} if that means NULL, or --type {name}=VARCHAR to keep it as text{units}",
             odd.value
         );
-        Err(Error::user(
-            ballpark_error::Code::BadValue,
-            format!("column {name:?} is {words}, but {odd}; {advice}"),
-        ))
+        Err(Error::user("bad_value", format!("column {name:?} is {words}, but {odd}; {advice}")))
     }
 }

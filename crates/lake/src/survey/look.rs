@@ -1,8 +1,5 @@
 //! What one file shows of its columns.
 
-use std::collections::HashMap;
-
-use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use indexmap::{IndexMap, IndexSet};
 
@@ -10,7 +7,7 @@ use super::Depth;
 use super::evidence::{Evidence, Syntax};
 use super::kind::{Value, is_number_or_date};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
-use crate::options::{FileColumn, Treatment};
+use crate::options::{Source, Treatment};
 use crate::read::csv::empty_rows_error;
 use crate::read::guarded;
 use crate::read::nested::Leaf;
@@ -20,8 +17,6 @@ use crate::{File, Reading, bad_file};
 
 pub struct Look {
     pub shape: Shape,
-    /// By the schemas in Debezium's records.
-    pub declared_types: HashMap<String, DataType>,
     /// For each column of text, by its name in the file.
     pub evidence: IndexMap<String, Evidence>,
     /// The fields of JSON that were `{}` in some row.
@@ -43,7 +38,7 @@ pub enum Shape {
 
 impl Look {
     /// Of the file's columns.
-    pub fn names(&self) -> Vec<FileColumn<'_>> {
+    pub fn names(&self) -> Vec<Source<'_>> {
         match &self.shape {
             Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| leaf.source()).collect(),
             Shape::Csv(names) => names.iter().map(|name| (name, name.len())).collect(),
@@ -68,7 +63,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             evidence.add(Value { text, place: Some((row, short_name)) }, syntax, &reading.options);
         }
     };
-    let (mut empty_objects, mut declared_types) = (IndexSet::new(), HashMap::new());
+    let mut empty_objects = IndexSet::new();
     let (mut has_empty_rows, mut trims_unasked, mut notes) = (false, false, Vec::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
         Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
@@ -126,11 +121,10 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                     break;
                 }
             }
-            declared_types = reader.into_declared_types();
             Ok(Shape::Json)
         }
     })?;
-    Ok(Look { shape, evidence, declared_types, empty_objects, has_empty_rows, trims_unasked, notes })
+    Ok(Look { shape, evidence, empty_objects, has_empty_rows, trims_unasked, notes })
 }
 
 /// A file with no header would lose its first row to the names of the columns.

@@ -2,7 +2,7 @@
 //!
 //! A column's type is the one that the user names, or else the table's, or else the widest that the files declare, or
 //! else a guess from its text. Only some files and rows are looked at. A later value that does not fit is an error with
-//! the code [`Code::UnforeseenValue`](ballpark_error::Code::UnforeseenValue), and never a loss.
+//! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss.
 
 mod conventions;
 mod evidence;
@@ -15,9 +15,9 @@ mod versions;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
-use ballpark_storage::{ColumnDefault, LogicalType};
+use ballpark_storage::LogicalType;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -28,7 +28,6 @@ use self::evidence::{Evidence, Syntax};
 use self::kind::Value;
 pub(crate) use self::kind::{Kind, is_number_or_date};
 use self::look::{Look, Shape, look};
-pub(crate) use self::versions::VersionCheck;
 use crate::list::Declared;
 use crate::options::{Treatment, covers, is_inside};
 use crate::read::nested::{Leaf, is_uuid, leaves};
@@ -65,8 +64,6 @@ pub struct Survey {
 struct Seen {
     is_stored: bool,
     leaves: Vec<Leaf>,
-    /// By a file of text that has a schema.
-    declared_type: Option<DataType>,
     evidence: Evidence,
     is_in_folders: bool,
 }
@@ -83,11 +80,9 @@ pub fn survey(
         name: field.name().clone(),
         logical_type: LogicalType::of(field),
         data_type: field.data_type().clone(),
-        default: ColumnDefault::of(field),
         origin: Origin::Given,
         nulls: Vec::new(),
         notation: Default::default(),
-        version_check: None,
     });
     let columns = known.collect_vec();
     let (stored, declared) = (columns.len(), listing.declared.clone());
@@ -104,15 +99,14 @@ pub fn survey(
     }
     let options = &reading.options.clone();
     let seen = gather(&mut looks, files, &reading)?;
-    let is_undeclared =
-        |column: &&Column| column.default.is_none() && find(seen.keys(), &column.name).is_none();
+    let is_undeclared = |column: &&Column| find(seen.keys(), &column.name).is_none();
     if let Some(column) = reading.columns.iter().find(is_undeclared)
         && listing.is_table()
         && !options.merge_schema
     {
         let advice = "give --merge-schema to leave it NULL";
         let message = format!("the table's column {:?} is missing from the source; {advice}", column.name);
-        return Err(Error::user(Code::SchemaMismatch, message));
+        return Err(Error::user("schema_mismatch", message));
     }
 
     let mut survey = Survey {
@@ -132,7 +126,7 @@ pub fn survey(
         if at.is_some() && !seen.is_stored {
             let message =
                 format!("the table has a column {name:?}, so it cannot be left out and filtered on");
-            return Err(Error::user(Code::SchemaMismatch, message));
+            return Err(Error::user("schema_mismatch", message));
         }
         let (mut column, remark) =
             seen.settle(name, at.map(|at| &reading.columns[at]), options, &conventions)?;
@@ -200,10 +194,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
             }
         }
         for (name, evidence) in look.evidence.drain(..) {
-            let declared_type = look.declared_types.remove(&name);
-            let seen = by_source.entry(name).or_default();
-            seen.declared_type = declared_type.or(seen.declared_type.take());
-            seen.evidence.merge(evidence);
+            by_source.entry(name).or_default().evidence.merge(evidence);
         }
     }
     for (name, value) in files.iter().flat_map(|file| &file.constants).unique() {
@@ -237,7 +228,6 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         all.is_stored |= options.keeps(&source);
         all.is_in_folders |= seen.is_in_folders;
         all.leaves.extend(seen.leaves);
-        all.declared_type = seen.declared_type.or(all.declared_type.take());
         all.evidence.merge(seen.evidence);
     }
     // A field of JSON may first appear far into a file, and naming its type is how to provide for it.
@@ -252,7 +242,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         let is_in_it = is_inside(whole, &options.renamed(skipped));
         if is_json && is_in_it && !sources.iter().any(|name| covers(skipped, name)) {
             let message = format!("{whole:?} is stored whole, so {skipped:?} cannot be left out of it");
-            return Err(Error::user(Code::UnknownColumn, message));
+            return Err(Error::user("unknown_column", message));
         }
     }
     if !looks.is_empty() {
@@ -315,7 +305,7 @@ fn require_known<'a>(
         Some(unknown) => {
             let message =
                 format!("a flag names the column {unknown:?}, but there are only {}", names.join(", "));
-            Err(Error::user(Code::UnknownColumn, message))
+            Err(Error::user("unknown_column", message))
         }
     }
 }
@@ -335,11 +325,11 @@ impl Seen {
                     "the table's column {name:?} is {}; --type cannot change that",
                     type_name(&known.data_type)
                 );
-                return Err(Error::user(Code::SchemaMismatch, message));
+                return Err(Error::user("schema_mismatch", message));
             }
             (Some(named), _) => (named.clone(), Origin::Named, "as --type says".into()),
             (None, Some(known)) => (known.data_type.clone(), Origin::Given, String::new()),
-            (None, None) => match self.widest(name)?.or(self.declared_type.clone()) {
+            (None, None) => match self.widest(name)? {
                 Some(declared) => (declared, Origin::Given, String::new()),
                 None => conventions
                     .choose(name, &self.evidence)
@@ -367,26 +357,8 @@ impl Seen {
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
         let logical_type = known.map_or_else(|| self.logical_type(name, options), |known| known.logical_type);
-        let is_plain = data_type.is_numeric() && self.evidence.numbers.rewritten.count == 0;
-        let is_in_doubt =
-            origin == Origin::Guessed && is_plain && self.evidence.versions.may_be_among_numbers();
-        let logical_type = logical_type.or(is_in_doubt.then_some(LogicalType::NumberOrVersion));
-        let logical_type = logical_type.filter(|it| it.stored_type() == data_type);
         let name = known.map_or(name, |known| &known.name).into();
-        let default = known.and_then(|known| known.default.clone());
-        let version_check = match origin {
-            Origin::Guessed if is_plain => Some(VersionCheck::after(&self.evidence.versions)),
-            // The table's type is itself a guess, so later loads are judged as its first was.
-            Origin::Given if is_plain && logical_type == Some(LogicalType::NumberOrVersion) => {
-                Some(VersionCheck::after(&self.evidence.versions))
-            }
-            Origin::Given if is_plain && data_type == DataType::Float64 => Some(VersionCheck::Given),
-            _ => None,
-        };
-        Ok((
-            Column { name, data_type, logical_type, default, origin, nulls, notation, version_check },
-            remark,
-        ))
+        Ok((Column { name, data_type, logical_type, origin, nulls, notation }, remark))
     }
 
     /// Of a new column: the one that the user names, or else the one that all the files have.
@@ -396,8 +368,7 @@ impl Seen {
         }
         let typed = self.leaves.iter().filter(|leaf| !leaf.data_type.is_null());
         let in_json = self.evidence.has_only_lists().then_some(Some(LogicalType::Json));
-        let zoned = self.evidence.has(Kind::ZonedTime).then_some(Some(LogicalType::Instant));
-        typed.map(|leaf| leaf.logical_type).chain(in_json).chain(zoned).all_equal_value().ok().flatten()
+        typed.map(|leaf| leaf.logical_type).chain(in_json).all_equal_value().ok().flatten()
     }
 
     /// The type that holds whatever the files declare, if any does declare one.
@@ -409,7 +380,7 @@ impl Seen {
             *so_far = wider(so_far, &next).ok_or_else(|| {
                 let types = format!("{} in one file and {} in another", type_name(so_far), type_name(&next));
                 Error::user(
-                    Code::SchemaMismatch,
+                    "schema_mismatch",
                     format!("column {name:?} is {types}; choose with --type {name}=TYPE"),
                 )
             })?;

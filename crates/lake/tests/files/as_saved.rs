@@ -3,7 +3,6 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_error::{Kind, Result};
-use ballpark_storage::without_logical_types;
 
 use super::{as_text, load, rows, schema};
 
@@ -18,13 +17,6 @@ fn assert_same(file: &str, flags: &str, clean: &str) {
     let clean = read(clean, "", None).unwrap();
     for table in [None, Some(clean.schema())] {
         let found = read(file, flags, table).unwrap_or_else(|error| panic!("{file:.200}: {error}"));
-        // A column of times with a zone has a mark that says so, and is otherwise the same.
-        for field in found.schema_ref().fields() {
-            let is_timestamp = matches!(field.data_type(), DataType::Timestamp(..));
-            assert!(field.is_nullable() && (is_timestamp || field.metadata().is_empty()), "{field:?}");
-        }
-        let found = RecordBatch::try_new(without_logical_types(found.schema_ref()), found.columns().to_vec())
-            .unwrap();
         assert!(found == clean, "{file:.200} gave {:?}\n{:.200}", found.schema(), as_text(&found));
     }
 }

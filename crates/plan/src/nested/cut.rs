@@ -14,10 +14,9 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::calendar::Calendar;
 use super::inline::Deferred;
 use super::{Block, split};
-use crate::{Avoided, ExactPlan, OnlinePlan, paths};
+use crate::{ExactPlan, OnlinePlan, Source, paths};
 
 pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
 
@@ -40,7 +39,7 @@ pub fn named_as(schema: &DFSchema, exprs: Vec<Expr>, input: LogicalPlan) -> Resu
 }
 
 /// The outer query and its blocks, and why the first aggregation that is no block is not.
-pub fn blocks(query: &Typed, avoided: &Avoided) -> Planned<(LogicalPlan, Vec<Block>, Option<Obstacle>)> {
+pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Block>, Option<Obstacle>)> {
     let mut cutter = Cutter { query, avoided, blocks: Vec::new(), obstacle: None };
     let outer = cutter.cut(query.logical.clone(), Above::default())?;
     if cutter.blocks.len() > MOST_BLOCKS {
@@ -73,7 +72,7 @@ struct Above {
 
 struct Cutter<'a> {
     query: &'a Typed<'a>,
-    avoided: &'a Avoided,
+    avoided: &'a [Source],
     /// Each with its logical plan, and whether it is pooled.
     blocks: Vec<(LogicalPlan, Block, bool)>,
     obstacle: Option<Obstacle>,
@@ -126,17 +125,12 @@ impl Cutter<'_> {
             }
             Err(obstacle) => obstacle,
         };
-        if let Some(calendar) = Calendar::of(aggregate)
-            && let Ok(block) = self.block(&calendar.block)
-        {
-            let groups = self.scan(calendar.block.clone(), block, true)?;
-            return Ok(calendar.over(groups)?);
-        }
         let Some(levels) = split::Levels::of(aggregate)? else { return Err(obstacle) };
         let blocks: Vec<_> = levels.lower.iter().map(|lower| self.block(lower)).try_collect()?;
         // The exact-only path could not read a block's projections.
-        let has_too_many_pairs =
-            |Block { plan, .. }: &Block| !plan.reads_a_copy() && are_too_many(plan.pairs_with_last_key, plan);
+        let has_too_many_pairs = |Block { plan, .. }: &Block| {
+            plan.projections.is_empty() && are_too_many(plan.pairs_with_last_key, plan)
+        };
         if levels.counts_last_key && blocks.iter().any(has_too_many_pairs) {
             return Err(Obstacle(TOO_MANY_GROUPS.into()));
         }
@@ -155,11 +149,6 @@ impl Cutter<'_> {
         };
         if are_too_many(plan.most_values, &plan) {
             return obstacle(TOO_MANY_GROUPS);
-        }
-        if plan.finish.provisional_columns().contains(&true) {
-            return obstacle(
-                "it goes on from ANY_VALUE, or from MIN or MAX of something other than a number",
-            );
         }
         let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));
         Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })
@@ -209,7 +198,7 @@ impl Cutter<'_> {
     }
 }
 
-pub fn has_subquery(expr: &Expr) -> bool {
+fn has_subquery(expr: &Expr) -> bool {
     let is_one =
         |node: &Expr| Ok(matches!(node, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)));
     expr.contains_outer() || expr.exists(is_one).unwrap_or(true)
@@ -246,9 +235,6 @@ fn on_keys(filter: Expr, keys: &[Expr]) -> Option<Expr> {
 pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPlan>)> {
     if largest_table(&query.logical)? > MOST_JOINED_ROWS {
         return obstacle("it joins its groups to a large table");
-    }
-    if ballpark_sql::asof::is_in(&query.logical) {
-        return obstacle("it has an ASOF JOIN of its groups, and a sample may miss the nearest one");
     }
     let mut parts = Vec::new();
     let outer = query.outer()?.transform_down_with_subqueries(|node| {

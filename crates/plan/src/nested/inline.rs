@@ -30,7 +30,7 @@ use itertools::Itertools;
 
 use super::cut::{columns, named_as};
 use crate::online::{Decorrelated, is_float};
-use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths};
+use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
 
 /// A list or a CASE travels with every task.
 const MOST_VALUES: usize = 30_000;
@@ -50,7 +50,7 @@ pub struct Deferred {
 impl Deferred {
     /// With it comes the plan that the block has if its subqueries give some made-up values. `None` if it has no such
     /// subqueries, or if they are most of the work.
-    pub(super) fn of(block: &Typed, avoided: &Avoided) -> Planned<Option<(OnlinePlan, Self)>> {
+    pub(super) fn of(block: &Typed, avoided: &[Source]) -> Planned<Option<(OnlinePlan, Self)>> {
         let mut subqueries = Vec::new();
         let example = write_in(block.logical.clone(), &mut |subquery| {
             let fields = subquery.schema().fields().iter();
@@ -98,7 +98,7 @@ impl Deferred {
         &self,
         answers: Vec<RecordBatch>,
         (sql, snapshot): (&str, &Snapshot),
-        avoided: &Avoided,
+        avoided: &[Source],
     ) -> Result<Statement, Error> {
         let (logical, inputs) = (self.logical.clone(), self.inputs.clone());
         let block = Typed { sql, snapshot, logical, inputs, began: self.began };

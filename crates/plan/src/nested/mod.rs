@@ -11,7 +11,6 @@
 //! inline   subqueries whose values a block needs before it can begin
 //! ```
 
-mod calendar;
 mod cut;
 mod inline;
 mod split;
@@ -28,7 +27,7 @@ use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
 use self::inline::Deferred;
-use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths};
+use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
 
 #[derive(Clone, Debug)]
 pub struct NestedPlan {
@@ -63,13 +62,10 @@ pub struct Block {
 }
 
 /// `flat` is what kept the query from being one block.
-pub(crate) fn plan(query: &Typed, avoided: &Avoided, flat: Obstacle) -> Result<Statement> {
+pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<Statement> {
     let exactly = |Obstacle(reason), has_blocks: bool| {
         let wants_a_projection = has_blocks || reason == cut::TOO_MANY_GROUPS;
-        Ok(Statement::Exact(ExactPlan {
-            wants_a_projection,
-            ..paths::exact(query, &reason)?.widened(query.snapshot, avoided)?
-        }))
+        Ok(Statement::Exact(ExactPlan { wants_a_projection, ..paths::exact(query, &reason)? }))
     };
     let (cut, mut blocks, first_obstacle) = match cut::blocks(query, avoided) {
         Ok((_, blocks, first)) if blocks.is_empty() => return exactly(first.unwrap_or(flat), false),
@@ -81,10 +77,12 @@ pub(crate) fn plan(query: &Typed, avoided: &Avoided, flat: Obstacle) -> Result<S
     let (outer, reason) = match outer.and_then(|(plan, tables)| Outer::of(plan, tables, &blocks, query)) {
         Ok(outer) => (Some(outer), "its blocks are exact".into()),
         // Only a block can read a projection, so it is kept for that.
-        Err(Obstacle(reason)) if is_plain && blocks.iter().any(|block| block.plan.reads_a_copy()) => {
+        Err(Obstacle(reason))
+            if is_plain && blocks.iter().any(|block| !block.plan.projections.is_empty()) =>
+        {
             blocks
                 .iter_mut()
-                .for_each(|block| Arc::make_mut(&mut block.plan).worker_plan.keeps_replicates = false);
+                .for_each(|block| Arc::make_mut(&mut block.plan).recipe.keeps_replicates = false);
             (None, reason)
         }
         Err(obstacle) => return exactly(obstacle, is_plain),

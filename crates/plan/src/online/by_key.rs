@@ -216,11 +216,7 @@ impl OverKeys {
             Measure::Sum(terms) | Measure::Keys(terms) => {
                 terms.0.iter_mut().flat_map(|term| &mut term.1).map(Factor::expr_mut).collect()
             }
-            Measure::Min(value)
-            | Measure::Max(value)
-            | Measure::Distinct(value, _)
-            | Measure::Deviations(value, _) => vec![value],
-            Measure::Percentile(_) => Vec::new(),
+            Measure::Min(value) | Measure::Max(value) => vec![value],
         });
         for expr in
             summed.chain(groups).chain(distributions.iter_mut().map(|it| &mut it.0)).chain(&mut self.having)

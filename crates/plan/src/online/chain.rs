@@ -10,7 +10,6 @@ use ballpark_sql::{NESTED, Planned, obstacle};
 use ballpark_storage::positions_agree;
 use datafusion::logical_expr::{Expr, cast};
 
-use super::asof;
 use super::flatten::{Attached, Block, equality};
 use super::fold::Fold;
 use super::ranges::expected_rows;
@@ -71,7 +70,7 @@ impl Chain {
         let shard_keys = scope.facts(driver).shard_key().cloned().into_iter().collect();
         let rows = expected_rows(driver, scope);
         let mut chain = Self { driver, fold: None, links: Vec::new(), last_fold: None, rows, shard_keys };
-        chain.learn_shard_keys(&[&predicates[..], &scope.absorbed_equalities].concat(), scope);
+        chain.learn_shard_keys(&predicates, scope);
         predicates.extend(
             tables
                 .iter()
@@ -91,25 +90,14 @@ impl Chain {
             let is_due = ready.is_some_and(|at| attached[at].summary.is_some());
             let Attached { kind, block: right, mut on, summary } = match (best, ready) {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 && !is_due => {
-                    let mut right = Block::default();
-                    if let Some((versions, both)) = behind_versions(&attached, joined, &predicates, scope)
-                        && (keys_of(input, joined, &predicates, scope).is_empty()
-                            || both & (1 << input) != 0 && partners(input, joined, &predicates, scope) >= 1.5)
-                    {
-                        right.tables.extend(tables.iter().filter(|&&table| both & (1 << table) != 0));
-                        right.attached.extend(attached.extract_if(.., |it| it.block.inputs() & both != 0));
-                        let of_a_version = expected_rows(largest(&right, scope), scope)
-                            / expected_rows(versions, scope).max(1.0);
-                        chain.rows *= partners(versions, joined, &predicates, scope) * of_a_version;
-                    } else {
-                        let satellites = satellites_of(input, joined, &tables, &predicates, scope);
-                        right.tables = [vec![input], satellites].concat();
-                        let is_sieve = |it: &mut Attached| sieves(it, input, joined, &predicates, scope);
-                        right.attached.extend(attached.extract_if(.., is_sieve));
-                        chain.rows *= partners(input, joined, &predicates, scope);
-                    }
+                    let satellites = satellites_of(input, joined, &tables, &predicates, scope);
+                    let mut right = Block { tables: [vec![input], satellites].concat(), ..Block::default() };
+                    right
+                        .attached
+                        .extend(attached.extract_if(.., |it| sieves(it, input, joined, &predicates, scope)));
                     tables.retain(|other| !right.tables.contains(other));
                     let inside = right.inputs();
+                    chain.rows *= partners(input, joined, &predicates, scope);
                     let on = predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | inside) == 0);
                     let (own, on) = on.partition(|it| scope.inputs_of(it) & !inside == 0);
                     right.predicates = own;
@@ -142,8 +130,7 @@ impl Chain {
                 None => conditions.push(condition),
             }
         }
-        let is_asof = asof::is_among(&conditions);
-        let aligned = block.tables.iter().copied().filter(|_| !is_asof).find(|&input| {
+        let aligned = block.tables.iter().copied().find(|&input| {
             keys.iter().any(|(left, right)| {
                 self.is_shard_key(left, scope)
                     && agree(left, right, scope)
@@ -169,10 +156,7 @@ impl Chain {
             fans_out,
             right_rows,
         };
-        if is_asof {
-            link.fans_out = false;
-            link.shape = Shape::Lookup(link.choose_source_of_versions(scope)?);
-        } else if aligned.is_none() {
+        if aligned.is_none() {
             link.shape = Shape::Lookup(link.choose_source(scope));
         }
         Ok(link)
@@ -256,30 +240,6 @@ impl Chain {
             (a, b) => (a.is_integer() && b.is_integer()).then(|| wide(ours).eq(wide(theirs))),
         }
     }
-}
-
-/// In `a ASOF JOIN b .. JOIN c ON c.k = b.k`, c reaches a only by way of b, which needs a first. Unless those two come as one
-/// right side, c meets all of a, or all that has some weaker key. Returns such a b, and the inputs that must come together.
-fn behind_versions(
-    attached: &[Attached],
-    joined: Inputs,
-    predicates: &[Expr],
-    scope: &Scope,
-) -> Option<(usize, Inputs)> {
-    attached.iter().filter(|it| asof::is_among(&it.on)).find_map(|Attached { block, .. }| {
-        let is_reached = |&input: &usize| {
-            block.inputs() & (1 << input) != 0 && !keys_of(input, joined, predicates, scope).is_empty()
-        };
-        let versions = (0..Inputs::BITS as usize).find(is_reached)?;
-        let mut needed = block.inputs();
-        for Attached { block, on, .. } in attached.iter().rev() {
-            if block.inputs() & needed != 0 {
-                needed = on.iter().fold(needed | block.inputs(), |inputs, it| inputs | scope.inputs_of(it));
-            }
-        }
-        let of_tables = attached.iter().fold(needed, |inputs, it| inputs & !it.block.inputs());
-        (needed & joined == 0 && of_tables != 0).then_some((versions, needed))
-    })
 }
 
 /// Whether both are stored columns that would have the same position wherever they are equal.

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use ballpark_estimate::{Addend, Class, Ends, Limits, Measured};
+use ballpark_estimate::{Addend, Class, Ends, Limits};
 use ballpark_sql::Planned;
 use ballpark_sql::columns::facts::Facts;
 use ballpark_sql::columns::{Inputs, is_strict};
@@ -25,8 +25,7 @@ use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
 use super::measures::{Measure, Sums};
 use super::scope::Scope;
-use super::{asof, quotients, stored_sizes};
-use crate::{Expected, JoinKind, Lookup, Probe, Quotient, Sizing, Source, Step, Units, Widening, WorkerPlan};
+use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
 
 /// Outliers are left to sampling as long as all that are so left widen a sum's range by no more than this.
 const NEGLIGIBLE: f64 = 1.3;
@@ -35,8 +34,6 @@ const ROUNDED_DOWN: f64 = 1.1;
 /// A column that is constant but for its outliers is taken to span this share of their range.
 const LEAST_SPAN: f64 = 1.0 / 1024.0;
 const MOST_STEPS: i32 = 32;
-/// Searching so many rows costs about as much as sampling those that make up for a bound that is one row larger.
-const SEARCHED_ROWS_PER_SIZE: f64 = 16e3;
 
 /// A unit may have one row for so many in a partition. A whole key is far cheaper to read than a block, and the more
 /// so in an aligned join, whose partners would otherwise be sought one by one. That keeps keys at any size of table.
@@ -45,9 +42,6 @@ const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
 const USUAL_PARTITIONS: u32 = 32;
 const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
-/// A large right side of a shuffle has blocks this long. Longer ones would cost a sparse join more rows than they save time.
-const RIGHT_BLOCK_ROWS: u64 = 8;
-const SEGMENTS_COMPARED: usize = 4096;
 /// Too few for a sample of one key to mean much.
 const SMALL_KEY_ROWS: f64 = 256.0;
 
@@ -55,10 +49,8 @@ pub struct Design {
     pub limits: Limits,
     /// By input and column.
     steps: BTreeMap<(usize, usize), Vec<Span>>,
-    quotients: Vec<Quotient>,
     /// Each after the join that brings its parent.
     joins: Vec<Traced>,
-    looks_up_by_shard_key: bool,
 }
 
 /// A join whose partners' sizes can be traced to the rows of one table on its left.
@@ -72,21 +64,11 @@ struct Traced {
 
 impl Design {
     /// Before any fold has renamed the chain's columns.
-    pub fn of(chain: &Chain, sums: &Sums, expected: Expected, scope: &Scope) -> Self {
+    pub fn of(chain: &Chain, sums: &Sums, scope: &Scope) -> Self {
         let mut joins = Vec::new();
         trace(chain, chain.driver, &mut joins, scope);
         let traced = joins.iter().fold(1 << chain.driver, |inputs, join| inputs | 1 << join.input);
-        let quotients = quotients::choose(sums, chain.driver, expected, scope);
-        let (mut by_columns, mut measured) = (sums.summed.clone(), Vec::new());
-        for (span, (value, quotient)) in quotients.iter().enumerate() {
-            for (measure, Summed { scale, offset, is_squared, .. }) in
-                by_columns.extract_if(.., |_, it| it.value == *value)
-            {
-                let unit = 10f64.powi(scale as i32);
-                measured.push(Measured { measure, span, power: quotient.power, offset, unit, is_squared });
-            }
-        }
-        let (spans, sizes) = steps(&by_columns, traced, scope);
+        let (spans, sizes) = steps(&sums.summed, traced, scope);
 
         let is_count = |at: usize| at == 0 || sums.summed.values().any(|summed| summed.count == at);
         let addend = |(at, measure): (usize, &Measure)| match (measure, sums.summed.get(&at)) {
@@ -99,33 +81,19 @@ impl Design {
         };
         let of_column = |column| (column, spans.iter().map(|spans| spans[&column]).collect());
         Self {
-            limits: Limits {
-                addends: sums.measures.iter().enumerate().map(addend).collect(),
-                sizes,
-                measured,
-            },
-            quotients: quotients.into_iter().map(|(_, quotient)| quotient).collect(),
+            limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
             steps: spans[0].keys().copied().map(of_column).collect(),
             joins,
-            looks_up_by_shard_key: looks_up_by_shard_key(chain, scope),
         }
     }
 
-    /// Tells the worker plan how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
-    pub fn apply(&self, worker_plan: &mut WorkerPlan, groups_are_keys: bool, scope: &Scope) -> Planned<()> {
-        let mut sizings = vec![Sizing::default(); worker_plan.inputs.len()];
+    /// Tells the recipe how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
+    pub fn apply(&self, recipe: &mut Recipe, groups_are_keys: bool, scope: &Scope) -> Planned<()> {
+        let mut sizings = vec![Sizing::default(); recipe.inputs.len()];
         for (&(input, column), spans) in &self.steps {
             let steps = spans.iter().copied().zip(self.limits.sizes.iter().copied());
             sizings[input].columns.push((column, steps.collect()));
         }
-        for Widening { input, columns, .. } in &mut worker_plan.widenings {
-            let facts = scope.facts(*input);
-            for (at, joined) in (facts.own_columns()..).zip(columns) {
-                joined.bulk = self.steps.get(&(*input, at)).and_then(|_| facts.bulk(at));
-            }
-        }
-        sizings[worker_plan.rows.driver()].quotients.clone_from(&self.quotients);
-        stored_sizes::trace_to_keys(worker_plan, &mut sizings);
         // The inputs that are likely to have a row of more than ordinary size.
         let mut uneven: Inputs = self.steps.keys().fold(0, |inputs, (input, _)| inputs | 1 << input);
         for &Traced { parent, input, ref keys, fans_out } in self.joins.iter().rev() {
@@ -133,9 +101,9 @@ impl Design {
             let bind =
                 |keys: &[Expr], layout: &[Expr]| keys.iter().map(|key| scope.bind(key, layout)).try_collect();
             let keys: Vec<_> = bind(left, &scope.facts(parent).columns)?;
-            let joined = worker_plan.lookups.iter().position(|lookup| lookup.rows.driver() == input);
+            let joined = recipe.lookups.iter().position(|lookup| lookup.rows.driver() == input);
             let joined = joined.expect("a join that is not aligned has a lookup");
-            let source = worker_plan.lookups[joined].source;
+            let source = recipe.lookups[joined].source;
             if source != Source::Shuffled {
                 sizings[parent].probes.push(Probe { keys: keys.clone(), lookup: joined });
                 uneven |= Inputs::from(fans_out) << parent;
@@ -149,92 +117,34 @@ impl Design {
             };
             let (columns, layout): (_, Vec<_>) =
                 scope.facts(input).columns.iter().cloned().enumerate().filter(|(_, it)| is_key(it)).unzip();
-            let may_weigh = source == Source::Shuffled && sizings[input].probes.is_empty();
-            let is_searched = !may_weigh || self.is_worth_a_search(parent, input, scope);
-            if is_searched {
-                sizings[parent].probes.push(Probe { keys, lookup: worker_plan.lookups.len() });
-                uneven |= 1 << parent;
-            }
-            worker_plan.lookups.push(Lookup {
+            sizings[parent].probes.push(Probe { keys, lookup: recipe.lookups.len() });
+            recipe.lookups.push(Lookup {
                 rows: Step::Scan { input, filters: Vec::new(), columns },
                 keys: bind(right, &layout)?,
-                source: if is_searched { source.of_outliers() } else { Source::Shuffled },
+                source: source.of_outliers(),
                 expected_rows: 0,
                 is_of_outliers: true,
             });
+            uneven |= 1 << parent;
         }
-        let shuffled = worker_plan.shuffled().map(|(_, right)| &right.rows);
-        for rows in shuffled.into_iter().chain([&worker_plan.rows]) {
+        let shuffled = recipe.shuffled().map(|(_, right)| &right.rows);
+        for rows in shuffled.into_iter().chain([&recipe.rows]) {
             let (facts, are_groups) = (scope.facts(rows.driver()), groups_are_keys && shuffled.is_none());
-            sizings[rows.driver()].units = units(facts, rows, are_groups, worker_plan.partitions);
+            sizings[rows.driver()].units = units(facts, rows, are_groups, recipe.partitions);
         }
-        if let Some(right) = shuffled.map(Step::driver) {
-            // Its own partners may follow its positions, and only the driver's are checked for that.
-            let has_partners =
-                worker_plan.widening_of(right).is_some() || shuffled.is_some_and(|it| !it.joins().is_empty());
-            // Slices of the same shard keys might each meet only one slice of the other side.
-            if has_partners || may_share_positions(scope.facts(worker_plan.rows.driver()), scope.facts(right))
-            {
-                let (units, rows) = (&mut sizings[right].units, scope.facts(right).scanned_rows() as u64);
-                units.most_key_rows = 0;
-                units.block_rows = units.block_rows.max((rows / ROWS_PER_BLOCK_ROW).min(RIGHT_BLOCK_ROWS));
-            }
-            sizings[right].units.bound_each_row = worker_plan.unsought_outliers().is_some();
-        }
+        // Two tables may have the same shard keys. Slices of those would each meet only one slice of the other.
+        shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
         // A join key's weight is known only from the classes of the rows that come to its owner.
-        sizings[worker_plan.rows.driver()].units.bound_each_row = shuffled.is_some();
-        // A partner that is not aligned may have been made from the driver's first rows, and no footer would show it.
-        let widens_by_shard_key = |input: usize| {
-            let mut keys = worker_plan.widening_of(input).into_iter().flat_map(Widening::own_keys);
-            scope.facts(input).table.shard_key.is_some_and(|key| keys.contains(&key))
-        };
-        sizings[worker_plan.rows.driver()].units.may_follow_positions = self.looks_up_by_shard_key
-            || worker_plan.rows.aligned_inputs().into_iter().any(widens_by_shard_key);
-        worker_plan.sizings = sizings;
+        sizings[recipe.rows.driver()].units.bound_each_row = shuffled.is_some();
+        recipe.sizings = sizings;
         Ok(())
-    }
-
-    /// Whether to search all of `parent` for the rows that join the outliers of a shuffled `input`. Otherwise any row is
-    /// feared to join the largest. That takes a number of sampled rows which goes by its size, and not by the table's.
-    fn is_worth_a_search(&self, parent: usize, input: usize, scope: &Scope) -> bool {
-        let size = |(&(_, column), spans): (&(usize, usize), &Vec<Span>)| {
-            let all = scope.facts(input).bulk(column).map(|bulk| bulk.all);
-            let step = spans.iter().position(|span| all.is_some_and(|all| span.covers(all)));
-            step.map_or(f32::INFINITY, |step| self.limits.sizes[step])
-        };
-        let largest = self.steps.iter().filter(|((of, _), _)| *of == input).map(size).fold(1.0, f32::max);
-        let is_cheaper = scope.facts(parent).scanned_rows() <= SEARCHED_ROWS_PER_SIZE * f64::from(largest);
-        largest.is_infinite() || (is_cheaper && !scope.avoided.outlier_search)
     }
 
     pub fn explain(&self, scope: &Scope) -> impl Iterator<Item = String> {
         let columns =
             self.steps.keys().map(|&(input, column)| &scope.facts(input).columns[column]).join(", ");
-        let by_columns =
-            (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}"));
-        let by_quotients = (!self.quotients.is_empty())
-            .then(|| "find the outliers of each segment's quotients, and read them sooner".into());
-        by_columns.into_iter().chain(by_quotients)
+        (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}")).into_iter()
     }
-}
-
-/// Whether many rows of two tables may lie at the same positions, for having the same shard key.
-fn may_share_positions(left: &Facts, right: &Facts) -> bool {
-    let (Some(ours), Some(theirs)) = (left.table.shard_key, right.table.shard_key) else {
-        // Rows with no key have positions at random, which only another reading of the same table shares.
-        return left.table.id == right.table.id;
-    };
-    let are_integers = left.data_type(ours).is_integer() && right.data_type(theirs).is_integer();
-    let Some((low, high)) = right.range(theirs).filter(|_| are_integers) else { return true };
-    let overlapping = left.segments().estimated_sum(SEGMENTS_COMPARED, |stored| {
-        let range = stored.info.columns.of(ours).range;
-        if range.is_none_or(|range| range.0 <= high && low <= range.1) {
-            stored.live_rows() as f64
-        } else {
-            0.0
-        }
-    });
-    overlapping > 0.0
 }
 
 /// Small units make narrow intervals, but cost a page for each. That is no loss in a small table, of which a round
@@ -251,15 +161,7 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         are_rows: facts.table.shard_key.is_none(),
         bound_each_row: false,
         span_loads: false,
-        may_follow_positions: false,
     }
-}
-
-fn looks_up_by_shard_key(chain: &Chain, scope: &Scope) -> bool {
-    chain.links.iter().any(|link| match link.shape {
-        Shape::Aligned => looks_up_by_shard_key(&link.right, scope),
-        _ => link.keys.iter().any(|(left, _)| chain.is_shard_key(left, scope)),
-    })
 }
 
 /// Semi and anti joins only remove rows, so they make none larger. `root` is the table that `chain` is aligned with.
@@ -270,7 +172,6 @@ fn trace(chain: &Chain, root: usize, joins: &mut Vec<Traced>, scope: &Scope) {
             joins.push(Traced { parent: root, input, keys: None, fans_out });
             trace(&link.right, root, joins, scope);
         } else if let Some(parent) = parent_of(link, scope)
-            && !asof::hides_outliers(link, scope)
             && (parent == root || joins.iter().any(|join| join.input == parent))
         {
             joins.push(Traced { parent, input, keys: Some(link.keys.iter().cloned().unzip()), fans_out });

@@ -19,7 +19,7 @@ use super::monotone::stored_integer;
 use super::scope::Scope;
 use super::zeros::{is_a_floor, outcome_at_zero};
 
-pub const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
+const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
 const NULL: Ends = (0.0, 0.0);
 const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
@@ -57,19 +57,6 @@ impl Summed {
 
 pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
     Reckoner { scope, spans, known: &[] }.ends(value)
-}
-
-/// Ends that an answer may show as its bounds, from a way of working ends out.
-///
-/// The end of a stored range may be the value of a deleted row. So an end is kept only if it comes out the same without
-/// the segments that have one. Of any other, only the sign is kept.
-pub fn showable(scope: &Scope, ends: impl Fn(&Scope) -> Option<Ends>) -> Option<Ends> {
-    let (low, high) = ends(scope)?;
-    let Some(columns) = scope.of_intact_segments() else { return Some((low, high)) };
-    let (least, most) = ends(&Scope { columns, ..scope.clone() }).unwrap_or(UNBOUNDED);
-    let (floor, ceiling) =
-        (if low >= 0.0 { 0.0 } else { UNBOUNDED.0 }, if high <= 0.0 { 0.0 } else { UNBOUNDED.1 });
-    Some((if least == low { low } else { floor }, if most == high { high } else { ceiling }))
 }
 
 #[derive(Clone, Copy)]
@@ -338,8 +325,7 @@ impl Reckoner<'_> {
             Expr::ScalarFunction(call) if NO_LONGER.contains(&call.name()) => self.longest(&call.args[0]),
             _ => {
                 let (input, at) = self.scope.stored(text)?;
-                let (table, at) = self.scope.facts(input).origin(at);
-                Some(table.segments.summary::<LongestText>(at).0)
+                Some(self.scope.facts(input).table.segments.summary::<LongestText>(at).0)
             }
         }
     }

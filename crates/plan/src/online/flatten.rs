@@ -14,7 +14,6 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::asof;
 use super::by_key::{ByKey, is_grouped};
 use super::regression;
 use super::scope::Scope;
@@ -60,7 +59,6 @@ impl Block {
         let is_needed = |attached: &Attached, predicates: &[Expr]| {
             let mut compared = predicates.iter().filter_map(equality).flat_map(|(a, b)| [a, b]);
             attached.kind == JoinKind::Left
-                && !asof::is_among(&attached.on)
                 && compared
                     .any(|side| is_strict(side) && scope.inputs_of(side) & attached.block.inputs() != 0)
         };
@@ -70,7 +68,7 @@ impl Block {
         self.attached.iter_mut().for_each(|attached| attached.block.tighten(scope));
     }
 
-    pub fn make_inner(&mut self, at: usize) {
+    fn make_inner(&mut self, at: usize) {
         if self.attached[at].summary.is_some() {
             return self.attached[at].kind = JoinKind::Inner;
         }
@@ -125,7 +123,6 @@ impl Query {
             };
             let is_aligned = on.iter().filter_map(equality).any(|(a, b)| is_shard_key(a) && is_shard_key(b));
             *kind == JoinKind::Left
-                && !asof::is_among(on)
                 && self.by_key.is_none()
                 && summary.is_none()
                 && !is_aligned

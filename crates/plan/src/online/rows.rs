@@ -1,6 +1,5 @@
 //! Flattens the part of a plan below its aggregation: scans, filters and joins.
 
-use ballpark_sql::asof::inequality;
 use ballpark_sql::columns::{Inputs, is_strict};
 use ballpark_sql::{
     NESTED, Planned, Reference, SUBQUERY, constants, null_keys, obstacle, reason_against, substitute,
@@ -12,7 +11,6 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::asof;
 use super::by_key::is_grouped;
 use super::flatten::{Attached, Block, Flattener, equality};
 use crate::JoinKind;
@@ -39,9 +37,7 @@ impl Flattener<'_> {
                 let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
                 let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
                 self.scope.facts_mut(*input).name = scan.table_name.table().into();
-                let picked =
-                    scan.projection.as_ref().map(|it| it.iter().map(|&at| columns[at].clone()).collect());
-                Ok((Block { tables: vec![*input], ..Block::default() }, picked.unwrap_or(columns)))
+                Ok((Block { tables: vec![*input], ..Block::default() }, columns))
             }
             LogicalPlan::SubqueryAlias(alias) => self.rows_of(&alias.input, as_set),
             LogicalPlan::Sort(sort) if sort.fetch.is_none() => self.rows_of(&sort.input, as_set),
@@ -95,7 +91,6 @@ impl Flattener<'_> {
     /// A join to the groups of a subquery, which are on this side.
     fn join_to_groups(&mut self, join: &Join, is_left: bool) -> Planned<Rows> {
         let kind = match (join.join_type, is_left) {
-            _ if ballpark_sql::asof::is_one(join) => return obstacle(NESTED),
             _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
                 return obstacle(NESTED);
             }
@@ -164,7 +159,6 @@ impl Flattener<'_> {
         for condition in keys.chain(join.filter.clone()) {
             on.extend(self.conditions(substitute(&condition, &schema, &both)?));
         }
-        asof::require_two_sides(&on, self.scope)?;
         let never_null = |(a, b)| [a, b].into_iter().all(|key| self.is_never_null(key, [&left.0, &right.0]));
         if join.null_aware && !on.iter().all(|condition| equality(condition).is_some_and(never_null)) {
             return obstacle("one unread NULL could empty its NOT IN; NOT EXISTS has no such rule");
@@ -189,8 +183,7 @@ impl Flattener<'_> {
             return Ok((block, both));
         }
         let filled = match (kind, self.keys_of(&on, other.inputs())) {
-            (JoinKind::Left, mut keys) => {
-                keys.extend(on.iter().filter_map(inequality).map(|time| (&*time.left, &*time.right)));
+            (JoinKind::Left, keys) => {
                 filled.into_iter().map(|it| null_if_unmatched(it, &keys)).try_collect()?
             }
             (_, keys) if lists_keys => filled.iter().map(|it| self.own_key(it, &keys)).try_collect()?,

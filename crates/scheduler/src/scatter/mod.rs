@@ -13,7 +13,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use parking_lot::{Mutex, MutexGuard};
@@ -58,29 +59,16 @@ pub trait Work {
         false
     }
 
-    /// Whether an item should go to the first of its holders that has room, however idle the others seem.
-    fn is_in_order(&self) -> bool {
-        false
-    }
-
-    /// For how long after the last reply a want of memory at every holder is waited out.
-    fn wait_for_room(&self) -> Duration {
-        Duration::ZERO
-    }
-
-    /// A worker has had too little memory. It is the moment to offer any holders that were being kept back.
-    fn note_shortage(&mut self) {}
-
     /// The workers that can be asked for an item now, the preferred one first.
     fn holders(&self, item: usize) -> Vec<Address>;
 
     /// Has one worker do these items. A transient error is retried, and so is a want of memory while there is a
-    /// holder that has not shown it, or time to wait for room. Any other error ends the scatter.
+    /// holder that has not shown it. Any other error ends the scatter.
     fn attempt(&self, worker: &Address, items: &[usize]) -> BoxFuture<'static, Result<Self::Reply>>;
 }
 
 /// What all the scatters of one node share.
-pub struct Scheduler {
+pub struct Crew {
     epoch: Instant,
     /// Background tasks are late whenever urgent ones run, and hold none of those up. So what is learnt
     /// from them, and the hedges that they use, are kept apart.
@@ -93,7 +81,7 @@ pub struct Scheduler {
     pub failures: Counter,
 }
 
-impl Default for Scheduler {
+impl Default for Crew {
     fn default() -> Self {
         let [tasks, hedges, failures] = Default::default();
         let [urgent, background] = Default::default();
@@ -101,7 +89,7 @@ impl Default for Scheduler {
     }
 }
 
-impl Scheduler {
+impl Crew {
     pub fn with_reserve() -> Self {
         Self { reserve: Some(Reserve::default()), ..Self::default() }
     }
@@ -127,11 +115,6 @@ impl Scheduler {
         self.urgent.lock().is_shunned(worker, self.epoch.elapsed())
     }
 
-    /// Those that have been so for at least this long.
-    pub fn slow_for(&self, time: Duration) -> HashSet<Address> {
-        self.urgent.lock().slow_for(time, self.epoch.elapsed()).cloned().collect()
-    }
-
     /// Another node has found a worker slow or silent.
     pub fn hear_ill_of(&self, worker: &Address) {
         self.urgent.lock().hear_ill_of(worker, self.epoch.elapsed());
@@ -152,16 +135,14 @@ pub enum Event<Reply> {
 /// Dropping it cancels its tasks.
 pub struct Scatter<W: Work> {
     pub work: W,
-    scheduler: Arc<Scheduler>,
+    crew: Arc<Crew>,
     schedule: Schedule,
     running: JoinSet<Outcome<W::Reply>>,
     attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
     /// The workers that have had too little memory for a task.
     short: HashSet<Address>,
-    /// When that first happened since the last reply.
-    short_since: Option<Time>,
     reported: (Vec<usize>, Time),
-    /// When an attempt last failed, other than for want of memory.
+    /// When an attempt last failed.
     pub failed: Option<Instant>,
     /// Never comes for urgent work.
     next_turn: BoxFuture<'static, Turn>,
@@ -177,21 +158,19 @@ struct Outcome<Reply> {
 }
 
 impl<W: Work> Scatter<W> {
-    pub fn new(scheduler: &Arc<Scheduler>, work: W) -> Self {
-        let reserve = scheduler.reserve.clone().filter(|_| work.priority() == Priority::Background);
+    pub fn new(crew: &Arc<Crew>, work: W) -> Self {
+        let reserve = crew.reserve.clone().filter(|_| work.priority() == Priority::Background);
         Self {
             next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn(work.age()).boxed()),
             turn: None,
             schedule: Schedule::new(work.costs(), work.patience())
                 .packed_up_to(work.task_cost())
-                .in_order(work.is_in_order())
                 .disk_bound(work.is_disk_bound()),
             work,
-            scheduler: scheduler.clone(),
+            crew: crew.clone(),
             running: JoinSet::new(),
             attempts: HashMap::new(),
             short: HashSet::new(),
-            short_since: None,
             reported: Default::default(),
             failed: None,
         }
@@ -204,14 +183,14 @@ impl<W: Work> Scatter<W> {
             let ended = match self.running.try_join_next() {
                 Some(ended) => ended,
                 None => {
-                    let now = self.scheduler.epoch.elapsed();
+                    let now = self.crew.epoch.elapsed();
                     self.launch(now);
                     if let Some(stranded) = self.news_of_stranded(now) {
                         // Waiting out an outage is no use of a turn.
                         self.turn.take_if(|_| !stranded.is_empty());
                         return Ok(Some(Event::Stranded(stranded)));
                     }
-                    let deadline = self.scheduler.epoch + self.schedule.next_deadline(now);
+                    let deadline = self.crew.epoch + self.schedule.next_deadline(now);
                     tokio::select! {
                         Some(ended) = self.running.join_next() => ended,
                         () = tokio::time::sleep_until(deadline.into()) => continue,
@@ -232,7 +211,7 @@ impl<W: Work> Scatter<W> {
     /// Withdraws every attempt, so that the items that are left are sent again, ahead of all other work.
     fn hurry(&mut self, turn: Turn) {
         tracing::debug!("a starved stage takes its turn");
-        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
+        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
         self.attempts.drain().for_each(|(_, (task, _))| task.abort());
         self.schedule.forget_speeds();
         self.work.set_priority(Priority::FIRST);
@@ -245,12 +224,12 @@ impl<W: Work> Scatter<W> {
                 self.work.holders(item).into_iter().partition(|it| !self.short.contains(it));
             if roomy.is_empty() { short } else { roomy }
         };
-        let launches = self.schedule.advance(now, &mut self.scheduler.roster(self.work.priority()), &holders);
+        let launches = self.schedule.advance(now, &mut self.crew.roster(self.work.priority()), &holders);
         for launch in launches {
-            self.scheduler.tasks.inc();
-            self.scheduler.hedges.inc_by(launch.is_hedge.into());
+            self.crew.tasks.inc();
+            self.crew.hedges.inc_by(launch.is_hedge.into());
             let reply = self.work.attempt(&launch.worker, &launch.items);
-            let (attempt, epoch) = (launch.attempt, self.scheduler.epoch);
+            let (attempt, epoch) = (launch.attempt, self.crew.epoch);
             let Launch { worker, items, is_hedge, .. } = launch;
             tracing::debug!(attempt, %worker, ?items, is_hedge, "task sent");
             let outcome = async move {
@@ -279,28 +258,21 @@ impl<W: Work> Scatter<W> {
             Err(error) => return Err(Error::bug(error)),
         };
         let Some((_, items)) = self.attempts.remove(&attempt) else { return Ok(None) };
-        let is_short = result.as_ref().is_err_and(|error| error.code == Code::OutOfMemory);
-        if is_short {
-            self.short.insert(worker);
-            self.work.note_shortage();
-        }
-        let waits_for_room = is_short && at < *self.short_since.get_or_insert(at) + self.work.wait_for_room();
+        let is_short = result.as_ref().is_err_and(|error| error.code == OUT_OF_MEMORY);
+        self.short.extend(is_short.then_some(worker));
         let has_other_holder =
             |&item: &usize| self.work.holders(item).iter().any(|it| !self.short.contains(it));
         let may_fit_elsewhere = is_short && items.iter().all(has_other_holder);
-        let roster = &mut self.scheduler.roster(self.work.priority());
+        let roster = &mut self.crew.roster(self.work.priority());
         match result {
             Ok(reply) => {
                 let Some(withdrawn) = self.schedule.replied(attempt, at, roster) else { return Ok(None) };
                 withdrawn.iter().filter_map(|id| self.attempts.remove(id)).for_each(|(task, _)| task.abort());
-                self.short_since = None;
                 Ok(Some(Event::Reply { items, reply }))
             }
-            Err(error) if error.is_transient() || may_fit_elsewhere || waits_for_room => {
-                self.scheduler.failures.inc();
-                if !is_short {
-                    self.failed = Some(self.scheduler.epoch + at);
-                }
+            Err(error) if error.is_transient() || may_fit_elsewhere => {
+                self.crew.failures.inc();
+                self.failed = Some(self.crew.epoch + at);
                 self.schedule.failed(attempt, at, roster);
                 Ok(None)
             }
@@ -311,6 +283,6 @@ impl<W: Work> Scatter<W> {
 
 impl<W: Work> Drop for Scatter<W> {
     fn drop(&mut self) {
-        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
+        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Nothing here affects an answer. A wrong belief costs one late task, which corrects it.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,7 +41,7 @@ const GUESSED_THREADS: usize = 2;
 
 #[derive(Default)]
 pub struct Roster {
-    workers: HashMap<Address, Record>,
+    workers: BTreeMap<Address, Record>,
     /// How much of the burst of hedges had been used, and when.
     hedged: (f64, Time),
 }
@@ -104,13 +104,6 @@ impl Roster {
         self.slowness(worker, now) >= SHUNNED
     }
 
-    /// The workers that are shunned, and have been found slow every time for so long.
-    pub fn slow_for(&self, time: Duration, now: Time) -> impl Iterator<Item = &Address> {
-        let has_lasted = move |it: &Record| it.slow_since.is_some_and(|since| since + time <= it.observed);
-        let suspects = self.workers.iter().filter(move |(_, record)| has_lasted(record));
-        suspects.map(|(worker, _)| worker).filter(move |worker| self.is_shunned(worker, now))
-    }
-
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
         self.entry(worker).threads = Some(threads.max(1));
     }
@@ -142,10 +135,6 @@ impl Roster {
     /// Hearsay is enough to shun a worker for a moment, and for longer if it keeps coming.
     pub fn hear_ill_of(&mut self, worker: &Address, now: Time) {
         let record = self.entry(worker);
-        // No good word is ever heard, so a record that has faded is the only sign that the worker had recovered.
-        if record.lag(now) <= WELL.ln() {
-            record.slow_since = None;
-        }
         record.set_lag(record.lag(now).max(RUMOURED.ln()), now);
     }
 
@@ -159,14 +148,6 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn hearsay_shows_lasting_slowness_only_if_it_keeps_coming() {
-        let (mut roster, second) = (Roster::default(), Duration::from_secs(1));
-        (0..=9).for_each(|at| roster.hear_ill_of(&"slow".into(), at * second));
-        [0, 9].into_iter().for_each(|at| roster.hear_ill_of(&"paused twice".into(), at * second));
-        assert!(roster.slow_for(3 * second, 9 * second).map(|worker| &**worker).eq(["slow"]));
-    }
 
     #[test]
     fn hedges_run_out_and_are_earned_back_by_tasks_and_by_time() {

@@ -32,7 +32,6 @@ const FILES: &[(&str, &str)] = &files![
     "session.js",
     "sidebar.js",
     "trail.js",
-    "upload.js",
     "verdict.js",
     "vendor/libraries.css",
     "vendor/libraries.js",

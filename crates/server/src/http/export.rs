@@ -15,9 +15,9 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use ballpark_catalog::{QUERY_HISTORY, Snapshot, Stored, Table};
-use ballpark_cluster::{Caller, Coordinator, Damage, LostDeletions, Remains, Role, Shortfall};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::QUERY_HISTORY;
+use ballpark_cluster::{Caller, Coordinator};
+use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -31,8 +31,8 @@ use tokio::task::spawn_blocking;
 
 use super::load::from_json;
 use super::{Authenticated, Refusal, sql_body};
+use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_sql};
-use crate::liveness::ClientLiveness;
 use crate::precision::Precision;
 use crate::seal::Seal;
 use crate::text::changes_tables;
@@ -86,11 +86,6 @@ async fn turn(share: &Semaphore) -> Result<Option<SemaphorePermit<'static>>> {
 pub enum Export {
     Table(String),
     Sql(String),
-    /// A table without the rows of which no copy can be reached.
-    Remains {
-        table: String,
-        lost_deletions: Option<LostDeletions>,
-    },
 }
 
 impl Export {
@@ -104,7 +99,7 @@ type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 pub async fn export(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
-    Extension(liveness): Extension<ClientLiveness>,
+    Extension(earshot): Extension<Earshot>,
     body: Body,
 ) -> Result<Response, Refusal> {
     let export = from_json(&sql_body(body).await?)?;
@@ -118,27 +113,19 @@ pub async fn export(
             format!("SELECT * FROM {}", ballpark_sql::quoted(&view))
         }
         Export::Table(table) => {
-            let table = gateway.stored_name(&table, &caller);
             let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;
             let rows = rows_of(&gateway.coordinator, &table, &caller);
             let rows = gateway.audit(&caller, "export", &table).of(rows).await?;
             return Ok(with_notice(reply(rows, &caller)?, is_behind));
         }
-        Export::Remains { table, lost_deletions } => {
-            let rows = remains_of(&gateway.coordinator, &table, lost_deletions, &caller);
-            let (rows, shortfall) = gateway.audit(&caller, "export", &table).of(rows).await?;
-            let notice = [(Export::NOTICE, format!("in this file, {shortfall}"))];
-            return Ok(((shortfall != Shortfall::default()).then_some(notice), reply(rows, &caller)?)
-                .into_response());
-        }
         Export::Sql(sql) if changes_tables(&sql) => {
-            let refusal = Error::user(Code::BadSql, "export a SELECT");
+            let refusal = Error::user("bad_sql", "export a SELECT");
             gateway.audit(&caller, "export", &sql).refused(&refusal);
             return Err(refusal.into());
         }
         Export::Sql(sql) => sql,
     };
-    let whole = gateway.whole(&sql, Precision::default(), &caller, liveness).await?;
+    let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
     let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));
     Ok(with_notice(reply((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
@@ -156,47 +143,24 @@ async fn rows_of(
     table: &str,
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
-    let snapshot = coordinator.snapshot_to_read(false).await?;
+    let (snapshot, coordinator) = (coordinator.snapshot_to_read(false).await?, coordinator.clone());
     caller.require_not_shut_out(&snapshot.access)?;
     caller.require_read(&snapshot.access, table)?;
-    let table = snapshot.table(table)?;
-    Ok(read(coordinator, &snapshot, table.clone(), table.segments.iter().cloned().collect()))
-}
-
-async fn remains_of(
-    coordinator: &Arc<Coordinator>,
-    table: &str,
-    choice: Option<LostDeletions>,
-    caller: &Caller,
-) -> Result<((SchemaRef, Batches), Shortfall)> {
-    caller.require(Role::Admin, "export what is left of a table")?;
-    let damage = Damage::assess(coordinator).await?;
-    let table = damage.snapshot.table(table)?;
-    let Remains { sound, unmasked, shortfall } = damage.remains(table, choice)?;
-    Ok((read(coordinator, &damage.snapshot, table.clone(), [sound, unmasked].concat()), shortfall))
-}
-
-fn read(
-    coordinator: &Arc<Coordinator>,
-    snapshot: &Arc<Snapshot>,
-    table: Arc<Table>,
-    segments: Vec<Arc<Stored>>,
-) -> (SchemaRef, Batches) {
-    let (coordinator, pinned) = (coordinator.clone(), Arc::new(coordinator.pin(snapshot)));
+    let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot)));
     let schema = table.schema.clone();
-    let files = stream::iter(segments).map(move |stored| {
+    let files = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
         let (coordinator, pinned) = (coordinator.clone(), pinned.clone());
-        async move { (coordinator.segment_of(&stored).await, pinned).0 }
+        async move { (coordinator.file_of(&stored).await, pinned).0 }
     });
     let (mut files, runtime) = (files.buffered(SEGMENTS_AT_ONCE).boxed(), Handle::current());
     let segments = std::iter::from_fn(move || runtime.block_on(files.next()));
-    let decode = move |segment: Result<Arc<Segment>>| -> Batches {
-        match segment {
-            Ok(segment) => Box::new(segment.batches(&table.schema)),
+    let decode = move |file: Result<Bytes>| -> Batches {
+        match file.and_then(Segment::from_bytes) {
+            Ok(segment) => Box::new(Arc::new(segment).batches(&table.schema)),
             Err(error) => Box::new(std::iter::once(Err(error))),
         }
     };
-    (schema, Box::new(segments.flat_map(decode)))
+    Ok((schema, Box::new(segments.flat_map(decode))))
 }
 
 fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Response, Refusal> {
@@ -204,9 +168,8 @@ fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Res
     let schema = Arc::new(Schema::new(schema.fields().iter().map(in_parquets_units).collect::<Vec<_>>()));
     let fields = schema.clone();
     let batches = Box::new(batches.map(move |batch| converted(&batch?, &fields)));
-    let unfit = |error| {
-        Error::user(Code::Unsupported, format!("Parquet cannot hold these columns; cast them ({error})"))
-    };
+    let unfit =
+        |error| Error::user("unsupported", format!("Parquet cannot hold these columns; cast them ({error})"));
     // The writer fails at the first row of the one, and writes the other as a bare number.
     let is_span = |it: &&FieldRef| {
         matches!(it.data_type(), DataType::Interval(IntervalUnit::MonthDayNano) | DataType::Duration(_))
@@ -214,7 +177,7 @@ fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Res
     if let Some(field) = schema.fields().iter().find(is_span) {
         let message =
             format!("Parquet cannot hold the interval {:?}; select it as a number or as text", field.name());
-        return Err(Error::user(Code::Unsupported, message).into());
+        return Err(Error::user("unsupported", message).into());
     }
     let writer = ArrowWriter::try_new(Vec::new(), schema, Some(properties)).map_err(unfit)?;
     let file = encode(writer, batches, share_of(caller))
@@ -258,8 +221,7 @@ fn encode(
 }
 
 fn write(mut writer: ArrowWriter<Vec<u8>>, batches: Batches, out: &mpsc::Sender<Vec<u8>>) -> Result<()> {
-    let send =
-        |chunk| out.blocking_send(chunk).map_err(|_| Error::user(Code::Cancelled, "the client has left"));
+    let send = |chunk| out.blocking_send(chunk).map_err(|_| Error::user("cancelled", "the client has left"));
     let (row_group_bytes, mut unflushed) = (MOST_ROW_GROUP_BYTES.min(ballpark_memory::total() / 64), 0);
     let mut seal = Seal::default();
     for batch in batches {

@@ -10,7 +10,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use ballpark_catalog::SavedQuery;
 use ballpark_cluster::{Caller, Role};
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 use reqwest::Url;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -39,7 +39,7 @@ fn provider(gateway: &Gateway) -> Result<&Oidc, Error> {
     gateway
         .oidc
         .as_ref()
-        .ok_or_else(|| Error::user(Code::NotFound, format!("there is no sign-in here; {advice}")))
+        .ok_or_else(|| Error::user("not_found", format!("there is no sign-in here; {advice}")))
 }
 
 #[derive(Deserialize)]
@@ -51,7 +51,7 @@ struct Begin {
 
 async fn begin(State(gateway): Shared, Query(Begin { console }): Query<Begin>) -> Result<Response, Refusal> {
     let redirect = Url::parse(&console).and_then(|console| console.join("signed-in"));
-    let redirect = redirect.map_err(|_| Error::user(Code::BadRequest, "sign in from the console's page"))?;
+    let redirect = redirect.map_err(|_| Error::user("bad_request", "sign in from the console's page"))?;
     let secure = if redirect.scheme() == "https" { "; Secure" } else { "" };
     let (url, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
     let cookie =
@@ -80,7 +80,7 @@ async fn finish(
     let claims = match back.error {
         Some(error) => {
             let error = &error[..error.floor_char_boundary(MOST_ERROR_BYTES)];
-            Err(Error::user(Code::Unauthenticated, format!("the provider refused: {error}")))
+            Err(Error::user("unauthenticated", format!("the provider refused: {error}")))
         }
         None => provider.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
     };
@@ -128,7 +128,7 @@ async fn save(
     let advice =
         r#"send {"sql": "SELECT ...", "until": 0.01, "team": "pricing"}, of which only sql is needed"#;
     let Save { sql, until, team } = serde_json::from_slice(&body)
-        .map_err(|error| Error::user(Code::BadRequest, format!("{error}; {advice}")))?;
+        .map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
     let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, team };
     gateway.audit(&caller, "save", &name).of(gateway.coordinator.save_query(query, &caller)).await?;
     Ok(Json(json!({ "saved": name })))

@@ -106,9 +106,6 @@ pub fn fields(update: &Update) -> Value {
         "columns": columns,
         "estimated": update.estimated,
     });
-    if update.provisional.contains(&true) {
-        head["provisional"] = json!(update.provisional);
-    }
     if let Some(notice) = &update.notice {
         head["notice"] = json!(notice);
     }

@@ -7,7 +7,6 @@
 mod cancel;
 mod command;
 mod copy;
-mod copy_in;
 mod cursor;
 mod lists;
 mod pg_catalog;
@@ -26,11 +25,11 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_cluster::Interruptible;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::afford_tokens;
-use futures::{FutureExt, SinkExt, StreamExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
@@ -42,13 +41,12 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::door::{Held, Unfetched, Visitor};
+use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
-use crate::liveness::ClientLiveness;
 use crate::text;
 use crate::weight::weighing;
 use cancel::Cancel;
-use copy_in::CopyIn;
 use cursor::Cursor;
 use session::{Reply, Session};
 use wire::{Greeted, Wire};
@@ -81,15 +79,15 @@ impl Postgres {
         socket: TcpStream,
         tls: Option<TlsAcceptor>,
         visitor: &Visitor,
-        liveness: ClientLiveness,
+        earshot: Earshot,
     ) -> io::Result<()> {
         let greeting =
-            timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &liveness, visitor));
+            timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
         let Some(Greeted { wire, token, key, settings }) = greeting.await?? else { return Ok(()) };
         let cancels = self.gateway.coordinator.interruptible(key);
         let mut conversation = Conversation {
             wire,
-            session: Session::new(self.gateway.clone(), liveness, token, settings),
+            session: Session::new(self.gateway.clone(), earshot, token, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
@@ -98,8 +96,7 @@ impl Postgres {
             held: visitor.hold(),
             unfetched: visitor.hold_rows(),
         };
-        // Every connection's task would otherwise have room for the largest statement, a stranger's too.
-        let ended = Box::pin(conversation.hold(visitor)).await;
+        let ended = conversation.hold(visitor).await;
         _ = conversation.session.roll_back().await;
         ended
     }
@@ -121,38 +118,23 @@ struct Conversation {
 
 struct Prepared {
     sql: String,
-    /// As the client has stated them, or else zero.
     parameter_types: Vec<u32>,
-    /// Those in which it has been asked for the latter, once the statement has been described.
-    asked_types: Vec<values::Asked>,
     /// Shared with its portals. JDBC describes one of those, and reads the rows of all later ones by that.
     described: Described,
 }
 
 impl Prepared {
     /// The statement with these values, each of which may be in binary.
-    fn bound<'v>(
-        &self,
-        values: impl Iterator<Item = (Option<&'v [u8]>, bool)>,
-        types: &[u32],
-    ) -> Result<String> {
+    fn bound<'v>(&self, values: impl Iterator<Item = (Option<&'v [u8]>, bool)>) -> Result<String> {
         let has_lists = !self.parameter_types.is_empty() && !pg_catalog::is_asked_by(&self.sql);
         let (sql, lists) = match has_lists {
             true => text::with_lists_after_in(&self.sql),
             false => (self.sql.clone(), Default::default()),
         };
-        let values = (1..).zip(values.zip(types));
+        let values = (1..).zip(values.zip(&self.parameter_types));
         let literals = values.map(|(number, ((value, is_binary), &oid))| match lists.contains(&number) {
             true => lists::items(value, oid, is_binary),
             false if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
-            // A text keeps no type, since a cast to the one that was asked for could round it.
-            false
-                if oid == 0
-                    && is_binary
-                    && let Some((asked, value)) = self.asked_types.get(number - 1).zip(value) =>
-            {
-                asked.literal(value)
-            }
             false => values::literal(value, oid, is_binary),
         });
         text::bind(&sql, &literals.collect::<Result<Vec<_>>>()?)
@@ -218,8 +200,8 @@ impl Conversation {
             };
             let Some(message) = message else { return Ok(()) };
             if ends_exchange {
-                // psycopg sends one after its last Sync, and is idle all the same. The others are left over from a COPY that has failed.
-                if matches!(message, In::Flush(_) | In::CopyData(_) | In::CopyDone(_) | In::CopyFail(_)) {
+                // psycopg sends one after its last Sync, and is idle all the same.
+                if matches!(message, In::Flush(_)) {
                     continue;
                 }
                 self.cancel = Cancel::watch(&self.cancels);
@@ -251,7 +233,7 @@ impl Conversation {
         let reply = match message {
             In::Query(query) => return self.script(&query.query).await,
             In::Parse(parse) => self.parse(parse)?,
-            In::Bind(bind) => self.bind(bind).await?,
+            In::Bind(bind) => self.bind(bind)?,
             In::Describe(it) if it.target_type == TARGET_TYPE_BYTE_STATEMENT => {
                 self.describe_statement(&it.name.unwrap_or_default()).await?
             }
@@ -265,7 +247,7 @@ impl Conversation {
                 Out::CloseComplete(CloseComplete::new())
             }
             In::Flush(_) | In::Sync(_) => return Ok(self.wire.flush().await?),
-            _ => return Err(Error::user(Code::Unsupported, "this message has no use here")),
+            _ => return Err(Error::user("unsupported", "this message has no use here")),
         };
         Ok(self.wire.send(reply).await?)
     }
@@ -326,7 +308,7 @@ impl Conversation {
         let sql = match text::statements(&query)[..] {
             [] => String::new(),
             [sql] => sql.to_owned(),
-            _ => return Err(Error::user(Code::BadSql, "only one statement can be prepared at a time")),
+            _ => return Err(Error::user("bad_sql", "only one statement can be prepared at a time")),
         };
         type_oids.resize(type_oids.len().max(text::parameter_count(&sql)), 0);
         if !type_oids.is_empty() && text::has_parameter_for_list(&sql) {
@@ -335,41 +317,21 @@ impl Conversation {
         let kept = self.statements.values().map(|it| it.sql.len() + size_of_val(&it.parameter_types[..]));
         if kept.sum::<usize>() + sql.len() > MAX_STATEMENT_BYTES {
             return Err(Error::user(
-                Code::TooLarge,
+                "too_large",
                 "this connection's prepared statements are too long; close some",
             ));
         }
         self.make_room(sql.len() + size_of_val(&type_oids[..]))?;
-        let prepared = Prepared {
-            sql,
-            parameter_types: type_oids,
-            asked_types: Vec::new(),
-            described: Described::default(),
-        };
+        let prepared = Prepared { sql, parameter_types: type_oids, described: Described::default() };
         keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
         Ok(Out::ParseComplete(ParseComplete::new()))
     }
 
-    async fn bind(&mut self, bind: Bind) -> Result<Out> {
+    fn bind(&mut self, bind: Bind) -> Result<Out> {
         let prepared = find(&mut self.statements, &bind.statement_name.unwrap_or_default())?;
         afford_tokens(&prepared.sql)?;
         let formats = (0..).map(|at| values::is_binary(&bind.parameter_format_codes, at));
-        let given = Vec::from_iter(bind.parameters.iter().map(Option::as_deref).zip(formats));
-        let mut types = prepared.parameter_types.clone();
-        let has_offset = |&at: &usize| {
-            types[at] == 0 && matches!(given.get(at), Some((Some(text), false)) if values::has_offset(text))
-        };
-        let with_offsets = Vec::from_iter((0..types.len()).filter(has_offset));
-        // JDBC adds its own offset unasked. Any other client has written one on purpose, so it is not dropped.
-        if self.session.sees_instants() && !with_offsets.is_empty() {
-            let inferred = self.cancel.or(self.session.parameter_types(&prepared.sql)).await?;
-            for at in with_offsets {
-                let place = inferred.get(at).and_then(Option::as_ref);
-                let own = place.and_then(values::type_for_offset);
-                types[at] = own.map_or(0, |it| it.oid());
-            }
-        }
-        let sql = prepared.bound(given.into_iter(), &types)?;
+        let sql = prepared.bound(bind.parameters.iter().map(Option::as_deref).zip(formats))?;
         let portal = Portal {
             value_bytes: value_bytes(prepared, &sql),
             sql,
@@ -384,31 +346,14 @@ impl Conversation {
 
     async fn describe_statement(&mut self, name: &str) -> Result<Out> {
         let prepared = find(&mut self.statements, name)?;
-        let sql = prepared.bound(std::iter::repeat((None, false)), &prepared.parameter_types)?;
+        let sql = prepared.bound(std::iter::repeat((None, false)))?;
+        let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
         let described = self.describe(&sql).await?;
-        let types = self.asked_types(name).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
         let prepared = find(&mut self.statements, name)?;
         *prepared.described.lock() =
             described.clone().map(|it| Told::new(it, &sql, value_bytes(prepared, &sql)));
         Ok(description(described.as_ref(), &[]))
-    }
-
-    /// They are settled once, since the client encodes all later values by them.
-    async fn asked_types(&mut self, name: &str) -> Result<Vec<u32>> {
-        let Prepared { sql, parameter_types, asked_types, .. } = find(&mut self.statements, name)?;
-        if asked_types.is_empty() {
-            let inferred = match parameter_types.contains(&0) {
-                true => self.cancel.or(self.session.parameter_types(sql)).await?,
-                false => Vec::new(),
-            };
-            let asked = |at: usize| {
-                values::Asked::of(inferred.get(at).and_then(Option::as_ref), self.session.sees_instants())
-            };
-            asked_types.extend((0..parameter_types.len()).map(asked));
-        }
-        let both = parameter_types.iter().zip(asked_types);
-        Ok(both.map(|(&stated, asked)| if stated == 0 { asked.oid } else { stated }).collect())
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Out> {
@@ -447,7 +392,7 @@ impl Conversation {
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
             None => {
-                let ends_batch = (text::changes_tables(&sql) || CopyIn::of(&sql).is_some())
+                let ends_batch = text::changes_tables(&sql)
                     && timeout(TIME_TO_SYNC, self.wire.ends_batch()).await.unwrap_or(Ok(false))?;
                 self.run(&sql, ends_batch).await?
             }
@@ -462,7 +407,7 @@ impl Conversation {
             let told =
                 described.lock().get_or_insert_with(|| Told::new(rows.schema(), &sql, value_bytes)).clone();
             if !self.reads_as(&told, &rows.schema()).await {
-                return Err(Error::user(Code::StaleStatement, "cached plan must not change result type"));
+                return Err(Error::user(wire::STALE_STATEMENT, "cached plan must not change result type"));
             }
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
             let count = rows.num_rows().min(wanted);
@@ -499,34 +444,7 @@ impl Conversation {
     async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         match Cursor::of(sql)? {
             Some(cursor) => self.obey(cursor).await,
-            // A load's future is large, and few conversations need room for one.
-            None if let Some(copy) = CopyIn::of(sql) => Box::pin(self.copy_in(sql, copy?, ends_batch)).await,
             None => self.run_in_session(sql, ends_batch).await,
-        }
-    }
-
-    /// A cancel counts until the client has sent all its rows. After that the load may be committing.
-    async fn copy_in(&mut self, sql: &str, copy: CopyIn, ends_batch: bool) -> Result<Reply> {
-        let columns = self.cancel.or(self.session.plan_copy(sql, &copy, ends_batch)).await?;
-        let (code, width) = (i16::from(copy.dialect.is_none()), columns.given.len());
-        self.wire
-            .send(Out::CopyInResponse(CopyInResponse::new(code as i8, width as i16, vec![code; width])))
-            .await?;
-        self.wire.flush().await?;
-        let (mut sender, data) = futures::channel::mpsc::channel(1);
-        let receiving = async {
-            while let Some(bytes) = self.cancel.or(self.wire.copy_data()).await.transpose() {
-                let is_last = bytes.is_err();
-                if sender.send(bytes).await.is_err() || is_last {
-                    break;
-                }
-            }
-            drop(sender);
-            std::future::pending().await
-        };
-        tokio::select! {
-            reply = self.session.copy_in(&columns.table, copy.rows(columns.clone(), data.boxed())) => reply,
-            never = receiving => never,
         }
     }
 
@@ -534,7 +452,7 @@ impl Conversation {
     async fn obey(&mut self, cursor: Cursor<'_>) -> Result<Reply> {
         Ok(match cursor {
             Cursor::Declare { query, .. } if !text::only_reads(query) => {
-                return Err(Error::user(Code::BadSql, "a cursor takes a query"));
+                return Err(Error::user("bad_sql", "a cursor takes a query"));
             }
             Cursor::Declare { name, query } => {
                 let portal = Portal {
@@ -559,7 +477,7 @@ impl Conversation {
                     None => self.run_in_session(&sql, false).await?,
                 };
                 let rows =
-                    reply.rows.take().ok_or_else(|| Error::user(Code::BadSql, "a cursor takes a query"))?;
+                    reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
                 let count = count.min(rows.num_rows());
                 let unread = Some(self.session.count(&rows)?);
                 (reply.rows, reply.unread) = (Some(after(&rows, count)), None);
@@ -568,7 +486,7 @@ impl Conversation {
                 Reply { rows: Some(rows.slice(0, count)), unread, ..Reply::tag(&format!("FETCH {count}")) }
             }
             Cursor::Close { name } => {
-                self.portals.retain(|its, portal| *its != name && (name != "all" || portal.reply.is_none()));
+                self.portals.remove(&name);
                 Reply::tag("CLOSE CURSOR")
             }
         })
@@ -581,7 +499,7 @@ impl Conversation {
         let statement = ballpark_cluster::Cancellation::default();
         let mut reply = tokio::select! {
             reply = cancel.until_commit(&statement, self.session.run(sql, ends_batch, &statement)) => reply?,
-            () = self.wire.closed() => return Err(Error::user(Code::Cancelled, "the client disconnected")),
+            () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
         match reply.forgets.take() {
             Some(name) if name == "all" => self.statements.clear(),
@@ -645,21 +563,17 @@ fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {
 }
 
 fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T> {
-    let missing = || {
-        Error::user(Code::UnknownStatement, format!("there is no prepared statement or portal \"{name}\""))
-    };
+    let missing =
+        || Error::user("unknown_statement", format!("there is no prepared statement or portal \"{name}\""));
     kept.get_mut(name).ok_or_else(missing)
 }
 
 fn keep<T>(kept: &mut HashMap<String, T>, name: String, value: T, limit: usize) -> Result<()> {
     if name.len() > MAX_NAME_BYTES {
-        return Err(Error::user(Code::TooLarge, format!("a name is limited to {MAX_NAME_BYTES} bytes")));
+        return Err(Error::user("too_large", format!("a name is limited to {MAX_NAME_BYTES} bytes")));
     }
     if kept.len() >= limit && !kept.contains_key(&name) {
-        return Err(Error::user(
-            Code::TooLarge,
-            format!("this connection keeps {limit} of these; close some"),
-        ));
+        return Err(Error::user("too_large", format!("this connection keeps {limit} of these; close some")));
     }
     kept.insert(name, value);
     Ok(())

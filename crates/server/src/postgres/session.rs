@@ -1,42 +1,32 @@
 //! One PostgreSQL connection's state, and what each command does to it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, SchemaRef};
-use ballpark_catalog::{SearchPath, Table};
-use ballpark_cluster::{Caller, Cancellation, LoadRequest, Rows, SnapshotId, TemporarySchema, Unread};
-use ballpark_error::{Code, Error, Result};
-use ballpark_plan::TextColumns;
-use ballpark_sql::ParameterType;
-use futures::TryFutureExt;
-use futures::stream::BoxStream;
+use ballpark_cluster::{Caller, Cancellation, SnapshotId, Unread};
+use ballpark_error::{Error, Result};
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
-use super::copy_in::CopyIn;
 use super::settings::{Assignment, Isolation, Modes, Settings};
-use super::transaction::{Effect, Transaction};
+use super::transaction::Transaction;
 use super::{copy, pg_catalog, values};
+use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
-use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, unknown_setting};
 use crate::text;
 use crate::whole::Whole;
 
 pub struct Session {
     gateway: Arc<Gateway>,
-    liveness: ClientLiveness,
+    earshot: Earshot,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
     settings: Settings,
     transaction: Transaction,
     /// Who ran the last change. A failure must take that back even if the failure is that their token is gone.
     changer: Option<Caller>,
-    /// It is opened for the connection's first statement, which tells whose it is.
-    temporary: OnceLock<TemporarySchema>,
-    /// How many tables that had after the connection's last change.
-    temporary_tables: usize,
 }
 
 #[derive(Default)]
@@ -63,17 +53,8 @@ impl Reply {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, liveness: ClientLiveness, token: String, settings: Settings) -> Self {
-        Self {
-            gateway,
-            liveness,
-            token,
-            settings,
-            transaction: Transaction::default(),
-            changer: None,
-            temporary: OnceLock::new(),
-            temporary_tables: 0,
-        }
+    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, settings: Settings) -> Self {
+        Self { gateway, earshot, token, settings, transaction: Transaction::default(), changer: None }
     }
 
     pub fn in_transaction(&self) -> bool {
@@ -95,7 +76,7 @@ impl Session {
             return Ok(());
         }
         let message = "this transaction has failed, and runs no more statements; end it with ROLLBACK";
-        Err(Error::user(Code::FailedTransaction, message))
+        Err(Error::user("failed_transaction", message))
     }
 
     /// At the end of a message of statements, or at a Sync.
@@ -127,34 +108,17 @@ impl Session {
             self.settings = settings;
         }
         let (transaction, gateway) = (std::mem::take(&mut self.transaction), self.gateway.clone());
-        let Some(caller) = self.changer.take().filter(|_| transaction.has_changes()) else { return Ok(()) };
-        self.temporary_tables = 0;
-        let outcome = tokio::spawn(async move { transaction.take_back(&gateway, &caller).await }).await;
-        self.count_temporary_tables();
-        outcome.map_err(Error::bug)?
-    }
-
-    fn count_temporary_tables(&mut self) {
-        let known = self.gateway.coordinator.catalog.known();
-        self.temporary_tables =
-            self.temporary.get().map_or(0, |schema| known.tables_in(&schema.name).count());
+        let Some(caller) = self.changer.take() else { return Ok(()) };
+        tokio::spawn(async move { transaction.take_back(&gateway, &caller).await })
+            .await
+            .map_err(Error::bug)?
     }
 
     fn caller(&self) -> Result<Caller> {
         let caller = self.gateway.authenticate(&self.token)?;
-        let coordinator = &self.gateway.coordinator;
-        let temporary = self
-            .temporary
-            .get_or_init(|| coordinator.temporary_schemas.open(&caller.name, &coordinator.name));
         Ok(Caller {
             statement_timeout: self.settings.statement_timeout()?,
             snapshot: self.transaction.snapshot,
-            search_path: Arc::new(SearchPath {
-                schemas: self.settings.search_path(),
-                private: None,
-                temporary: Some(temporary.name.clone()),
-                temporary_tables: self.temporary_tables,
-            }),
             ..caller
         })
     }
@@ -181,7 +145,7 @@ impl Session {
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
                 let schema = self.gateway.describe(sql, self.precision(&caller)?, &caller).await?;
-                self.for_client(RecordBatch::new_empty(schema), sql).await?.schema()
+                self.for_client(RecordBatch::new_empty(schema), sql)?.schema()
             }
             _ => return Ok(None),
         };
@@ -240,9 +204,7 @@ impl Session {
                 Reply::rows(one_text(&name, &value)?)
             }
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
-            Command::Unlisten => Reply::tag("UNLISTEN"),
             Command::Discard => {
-                (self.temporary, self.temporary_tables) = (OnceLock::new(), 0);
                 self.settings_to_change().reset_all();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
             }
@@ -250,14 +212,14 @@ impl Session {
                 let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);
                 let (query, format) = copy::parse(sql).inspect_err(refused)?;
                 if !text::only_reads(query) {
-                    return Err(Error::user(Code::Unsupported, "COPY takes a query")).inspect_err(refused);
+                    return Err(Error::user("unsupported", "COPY takes a query")).inspect_err(refused);
                 }
                 let reply = Box::pin(self.run(query, ends_batch, cancellation)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => {
                 let mut audit = self.gateway.audit(&caller, "query", sql);
-                audit.entry.client = self.liveness.address();
+                audit.entry.client = self.earshot.address();
                 let asking = async {
                     let unread = self.gateway.coordinator.unread(&caller)?;
                     let rows = self.ask_catalog(sql, &caller).await?;
@@ -272,19 +234,16 @@ impl Session {
                     false => {
                         let caller = Caller { snapshot: self.snapshot_to_read().await?, ..caller };
                         self.gateway
-                            .whole(sql, self.precision(&caller)?, &caller, self.liveness.clone())
+                            .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
                             .await?
                     }
                 };
                 match whole {
-                    Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => Reply {
-                        notice,
-                        unread: Some(unread),
-                        ..Reply::rows(self.for_client(rows, sql).await?)
-                    },
+                    Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
+                        Reply { notice, unread: Some(unread), ..Reply::rows(self.for_client(rows, sql)?) }
+                    }
                     Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
                         "INSERT" => format!("INSERT 0 {rows}"),
-                        "TRUNCATE" => "TRUNCATE TABLE".into(),
                         "CREATE" => format!("SELECT {rows}"),
                         verb => format!("{verb} {rows}"),
                     }),
@@ -295,26 +254,12 @@ impl Session {
     }
 
     /// A client outside UTC would misread an instant that came without a zone.
-    async fn for_client(&self, rows: RecordBatch, sql: &str) -> Result<RecordBatch> {
+    fn for_client(&self, rows: RecordBatch, sql: &str) -> Result<RecordBatch> {
         let has_times = rows.columns().iter().any(|it| matches!(it.data_type(), DataType::Timestamp(..)));
-        if !(self.settings.has_local_client && has_times) || text::verb(sql) == "SHOW" {
-            return Ok(rows);
-        }
-        let kinds = self.gateway.coordinator.inspect(sql, &self.caller()?, ballpark_sql::time_kinds).await;
-        let step = "telling instants from local times, which JDBC needs unless Java has -Duser.timezone=UTC";
-        kinds.and_then(|kinds| values::with_zones(&rows, &kinds)).map_err(|error| error.during(step))
-    }
-
-    /// Whether the client is told which timestamps are instants.
-    pub fn sees_instants(&self) -> bool {
-        self.settings.has_local_client
-    }
-
-    /// For each of a statement's parameters, the type that its place gives it.
-    pub async fn parameter_types(&self, sql: &str) -> Result<Vec<Option<ParameterType>>> {
-        match Command::of(sql) {
-            Ok(Command::Planned) => self.gateway.parameter_types(sql, &self.caller()?).await,
-            _ => Ok(Vec::new()),
+        if self.settings.has_local_client && has_times {
+            values::with_zoned_instants(&rows, sql)
+        } else {
+            Ok(rows)
         }
     }
 
@@ -335,88 +280,31 @@ impl Session {
         cancellation: &Cancellation,
         caller: Caller,
     ) -> Result<Whole> {
-        let is_writable = self.require_writable(ends_batch);
-        let Self { gateway, transaction, liveness, changer, settings, .. } = self;
+        let Self { gateway, settings, transaction, earshot, changer, .. } = self;
         let load_id = format!("{:032x}", rand::random::<u128>());
-        let running = gateway.change(sql, &load_id, cancellation, &caller, liveness.clone());
+        let running = gateway.change(sql, &load_id, cancellation, &caller, earshot.clone());
         let judging = async {
             check_length(sql)?;
-            is_writable?;
-            let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
-            match effect {
-                Effect::None => Ok(effect),
-                _ if settings.autocommits() => Ok(Effect::Lasting),
-                _ => transaction.require_allowed(&effect, ends_batch).map(|()| effect),
+            if settings.is_read_only() {
+                return Err(Error::user("read_only", "this transaction is READ ONLY"));
             }
+            transaction.require_isolated(settings.isolation(), ends_batch)?;
+            let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
+            transaction.require_allowed(&effect, ends_batch).map(|()| effect)
         };
         let effect = judging.await.inspect_err(|error| {
             let mut audit = gateway.audit(&caller, "query", sql);
-            audit.entry.client = liveness.address();
+            audit.entry.client = earshot.address();
             audit.refused(error);
         })?;
         transaction.has_queried = true;
         *changer = Some(caller.clone());
-        let (whole, _) = transaction.record((effect, &load_id), gateway, running).await?;
-        self.count_temporary_tables();
-        Ok(whole)
-    }
-
-    /// Settles a COPY's columns before its rows are asked for. They are as an INSERT's rows to a transaction.
-    pub async fn plan_copy(
-        &mut self,
-        sql: &str,
-        copy: &CopyIn,
-        ends_batch: bool,
-    ) -> Result<Arc<TextColumns>> {
-        let (caller, coordinator) = (self.caller()?, &self.gateway.coordinator);
-        let planning = async {
-            check_length(sql)?;
-            self.require_writable(ends_batch)?;
-            let latest = coordinator.snapshot_to_read(false).await?;
-            let (table, columns, seen) =
-                (copy.table.clone(), copy.columns.clone(), caller.sight_of(&latest, &latest));
-            let columns =
-                coordinator.plan_aside(&caller, move || TextColumns::new(&table, &columns, &seen)).await?;
-            self.gateway.require_loader(&caller, &columns.table.name).await?;
-            let effect = Effect::NewRows(columns.table.name.clone());
-            self.transaction.require_allowed(&effect, ends_batch).map(|()| Arc::new(columns))
-        };
-        planning.await.inspect_err(|error| self.gateway.audit(&caller, "query", sql).refused(error))
-    }
-
-    pub async fn copy_in(
-        &mut self,
-        table: &Table,
-        rows: BoxStream<'static, Result<RecordBatch>>,
-    ) -> Result<Reply> {
-        let (caller, load_id) = (self.caller()?, format!("{:032x}", rand::random::<u128>()));
-        let request = LoadRequest {
-            table: table.name.clone(),
-            table_id: Some(table.id),
-            load_id: Some(load_id.clone()),
-            schema: table.schema.clone(),
-            planned: Some(table.schema.clone()),
-            ..LoadRequest::default()
-        };
-        let Self { gateway, transaction, changer, .. } = self;
-        (transaction.has_queried, *changer) = (true, Some(caller.clone()));
-        let loading =
-            gateway.load(request, Rows::Sent(rows), &caller).map_ok(|loaded| (loaded.rows, String::new()));
-        let (rows, _) =
-            transaction.record((Effect::NewRows(table.name.clone()), &load_id), gateway, loading).await?;
-        Ok(Reply::tag(&format!("COPY {rows}")))
-    }
-
-    fn require_writable(&self, ends_batch: bool) -> Result<()> {
-        if self.settings.is_read_only() {
-            return Err(Error::user(Code::ReadOnly, "this transaction is READ ONLY"));
-        }
-        self.transaction.require_isolated(self.settings.isolation(), ends_batch)
+        transaction.record((effect, &load_id), gateway, running).await.map(|(whole, _)| whole)
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
-        let listing = self.gateway.listing(caller).await?;
-        pg_catalog::answer(sql, listing, self.settings.shown(), &self.gateway.coordinator, caller).await
+        let relations = self.gateway.relations(caller).await?;
+        pg_catalog::answer(sql, relations, self.settings.shown(), &self.gateway.coordinator, caller).await
     }
 
     /// Notes the settings as they are, for a rollback.
@@ -430,14 +318,14 @@ impl Session {
         assignments.iter().try_for_each(|assignment| self.settings_to_change().assign(assignment))?;
         if self.in_transaction() && self.transaction.has_queried && self.settings.isolation() != level {
             let message = "set a transaction's isolation level before its first query";
-            return Err(Error::user(Code::ActiveTransaction, message));
+            return Err(Error::user("active_transaction", message));
         }
         Ok(())
     }
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {
         Ok(match setting.strip_prefix("ballpark.") {
-            Some(own) => self.precision(caller)?.show(own).or_else(|| self.settings.shown().remove(setting)),
+            Some(own) => self.precision(caller)?.show(own),
             None => self.settings.shown().remove(setting),
         })
     }
@@ -450,8 +338,8 @@ fn one_text(column: &str, value: &str) -> Result<RecordBatch> {
 /// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.
 fn tag(sql: &str) -> String {
     let verb = text::verb(sql);
-    let words = text::first_words(sql).take(5);
-    let mut kinds = words.filter(|word| ["TABLE", "VIEW", "SCHEMA", "USER", "ROLE"].contains(&word.as_str()));
+    let words = text::first_words(sql).take(4);
+    let mut kinds = words.filter(|word| ["TABLE", "VIEW", "USER", "ROLE"].contains(&word.as_str()));
     match kinds.next().filter(|_| ["CREATE", "DROP", "ALTER"].contains(&verb.as_str())) {
         Some(kind) => format!("{verb} {kind}"),
         None => verb,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballpark_catalog::Setting;
 use ballpark_cluster::read_setting;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_timezone::Zone;
 
 use crate::precision::{Precision, SETTINGS, unknown_setting};
@@ -20,11 +20,8 @@ const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const TIMEOUT: &str = "statement_timeout";
-const SEARCH_PATH: &str = "search_path";
-const AUTOCOMMIT: &str = "ballpark.autocommit";
 /// Each savepoint keeps a copy of every value.
 const LONGEST_VALUE: usize = 100;
-const LONGEST_PATH: usize = 500;
 
 /// Labels, and the tuning of parts that Ballpark does not have. No transaction holds a lock, so none waits for one, and
 /// an idle one is in nobody's way. Floats always have all their digits, and every commit is durable.
@@ -65,13 +62,14 @@ const HARMLESS: [&str; 33] = [
 ];
 
 /// The values that describe Ballpark, whatever has been set.
-const FIXED: [(&str, &str); 9] = [
+const FIXED: [(&str, &str); 10] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
     ("extra_float_digits", "3"),
     ("intervalstyle", "postgres"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
+    ("search_path", "public"),
     ("server_version", SERVER_VERSION),
     ("standard_conforming_strings", "on"),
     ("timezone", "UTC"),
@@ -207,17 +205,6 @@ impl Settings {
         self.get(READ_ONLY).or(self.get(DEFAULT_READ_ONLY)) == Some("on")
     }
 
-    /// Whether the client has said that it counts on no ROLLBACK, so that any change may run in a transaction.
-    pub fn autocommits(&self) -> bool {
-        self.get(AUTOCOMMIT) == Some("on")
-    }
-
-    /// `None` unless it has been set.
-    pub fn search_path(&self) -> Option<Vec<String>> {
-        let name = |text: &str| ballpark_sql::name_in_sql(text).unwrap_or_else(|| text.trim().into());
-        Some(self.get(SEARCH_PATH)?.split(',').map(name).collect())
-    }
-
     pub fn statement_timeout(&self) -> Result<Option<Duration>> {
         self.get(TIMEOUT).map_or(Ok(None), timeout)
     }
@@ -238,11 +225,6 @@ impl Settings {
             DEFAULT_ISOLATION,
             self.get(DEFAULT_ISOLATION).unwrap_or(Isolation::default().name()).into(),
         );
-        shown.insert(
-            SEARCH_PATH,
-            Vec::from_iter(self.get(SEARCH_PATH).unwrap_or("public").split(',').map(str::trim)).join(", "),
-        );
-        shown.insert(AUTOCOMMIT, on_or_off(self.autocommits()));
         shown.insert(TIMEOUT, self.get(TIMEOUT).unwrap_or("0").into());
         shown
     }
@@ -257,8 +239,7 @@ impl Settings {
 enum Rule {
     /// One of Ballpark's own, without its prefix.
     Precision(&'static str),
-    Switch,
-    SearchPath,
+    ReadOnly,
     Isolation,
     Timeout,
     /// Only a value that describes what Ballpark does anyway is accepted.
@@ -274,7 +255,7 @@ impl Rule {
         const ONE_USER: &str = "a connection has the rights of its token; connect with that user's token";
         let fixed = |accepts: fn(&str) -> bool, advice| Self::Fixed { accepts, advice };
         Ok(match name {
-            READ_ONLY | DEFAULT_READ_ONLY | AUTOCOMMIT => Self::Switch,
+            READ_ONLY | DEFAULT_READ_ONLY => Self::ReadOnly,
             ISOLATION | DEFAULT_ISOLATION => Self::Isolation,
             TIMEOUT => Self::Timeout,
             "client_encoding" => fixed(needs_no_conversion, "all text is UTF-8; set it to UTF8"),
@@ -282,7 +263,9 @@ impl Rule {
             "intervalstyle" => fixed(|style| style.eq_ignore_ascii_case("postgres"), "leave it as postgres"),
             "role" => fixed(|role| role == "none", ONE_USER),
             "session_authorization" => fixed(|_| false, ONE_USER),
-            SEARCH_PATH => Self::SearchPath,
+            "search_path" => {
+                fixed(has_public, "every table is in the schema public, so the path must include it")
+            }
             "standard_conforming_strings" => fixed(
                 |value| boolean(value) == Some(true),
                 "a backslash is an ordinary character; leave it on",
@@ -299,7 +282,7 @@ impl Rule {
             }
             _ => {
                 let message = format!("Ballpark has no setting {name:.100}; leave it out");
-                return Err(Error::user(Code::Unsupported, message));
+                return Err(Error::user("unsupported", message));
             }
         })
     }
@@ -310,24 +293,23 @@ impl Rule {
             Self::Harmless => Ok(None),
             Self::Fixed { accepts, .. } if accepts(value) => Ok(None),
             Self::Fixed { advice, .. } => {
-                Err(Error::user(Code::Unsupported, format!("{name} cannot be '{value:.100}': {advice}")))
+                Err(Error::user("unsupported", format!("{name} cannot be '{value:.100}': {advice}")))
             }
-            _ if value.len() > if name == SEARCH_PATH { LONGEST_PATH } else { LONGEST_VALUE } => {
-                Err(Error::user(Code::BadValue, format!("that value is too long for {name}")))
+            _ if value.len() > LONGEST_VALUE => {
+                Err(Error::user("bad_value", format!("that value is too long for {name}")))
             }
             Self::Precision(own) => Precision::default().with(own, value).map(|_| Some(value.into())),
             Self::Timeout => timeout(value).map(|_| Some(value.into())),
             Self::Isolation => match Isolation::named(value) {
                 Some(level) => Ok(Some(level.name().into())),
                 None => Err(Error::user(
-                    Code::BadValue,
+                    "bad_value",
                     format!("{name} is read committed, repeatable read or serializable"),
                 )),
             },
-            Self::SearchPath => Ok(Some(value.into())),
-            Self::Switch => match boolean(value) {
+            Self::ReadOnly => match boolean(value) {
                 Some(is_on) => Ok(Some(on_or_off(is_on))),
-                None => Err(Error::user(Code::BadValue, format!("{name} is on or off"))),
+                None => Err(Error::user("bad_value", format!("{name} is on or off"))),
             },
         }
     }
@@ -394,6 +376,13 @@ fn is_iso(style: &str) -> bool {
         .to_lowercase()
         .split(',')
         .all(|part| ["iso", "ymd", "mdy", "dmy", "us", "european"].contains(&part.trim()))
+}
+
+/// PostgreSQL too passes over the schemas of a path that do not exist.
+fn has_public(path: &str) -> bool {
+    path.split(',')
+        .map(str::trim)
+        .any(|schema| schema.eq_ignore_ascii_case("public") || schema == "\"public\"")
 }
 
 #[cfg(test)]

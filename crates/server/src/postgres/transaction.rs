@@ -6,10 +6,10 @@
 
 use std::collections::VecDeque;
 
-use ballpark_catalog::{Change, OwnTable, is_temporary};
+use ballpark_catalog::{Change, OwnTable};
 use ballpark_cluster::{Caller, SnapshotId};
-use ballpark_error::{Code, Error, Kind, Result};
-use ballpark_plan::{MergePlan, Statement, UpsertPlan, Write};
+use ballpark_error::{Error, Kind, Result};
+use ballpark_plan::{Statement, Write};
 
 use super::settings::{Isolation, Settings};
 use crate::gateway::Gateway;
@@ -89,22 +89,15 @@ impl Transaction {
             Statement::Access(_) => Effect::Lasting,
             Statement::Write(write) => match &**write {
                 Write::Nothing { .. } | Write::SameLayout { .. } => Effect::None,
-                Write::Append { replacement: Some(_), .. } => Effect::Lasting,
                 Write::Append { table, creates: true, .. } => Effect::NewTableWithRows(table.name.clone()),
                 Write::Append { table, .. } => Effect::NewRows(table.name.clone()),
-                Write::Correct(plan) => of_table(&plan.table.name),
-                Write::Merge(MergePlan { table, .. }) | Write::Upsert(UpsertPlan { table, .. }) => {
-                    of_table(&table.name)
-                }
-                Write::Define { change: Change::Alter(it), .. } if it.becomes.name == it.table.name => {
-                    of_table(&it.table.name)
-                }
+                Write::Correct(plan) if plan.becomes.name == plan.table.name => of_table(&plan.table.name),
                 Write::Define { change: Change::CreateView { name, .. }, .. }
                     if !now.views.contains_key(name) =>
                 {
                     Effect::NewView(name.clone())
                 }
-                Write::Define { .. } | Write::PrimaryKey { .. } => Effect::Lasting,
+                Write::Correct(_) | Write::Define { .. } => Effect::Lasting,
             },
             _ => Effect::None,
         }
@@ -112,10 +105,7 @@ impl Transaction {
 
     pub fn set_savepoint(&mut self, name: &str, settings: Settings) -> Result<()> {
         if !self.is_begun {
-            return Err(Error::user(
-                Code::NoTransaction,
-                "a savepoint needs a transaction; send BEGIN first",
-            ));
+            return Err(Error::user("no_transaction", "a savepoint needs a transaction; send BEGIN first"));
         }
         self.has_savepoint = true;
         self.savepoints.truncate(MOST_SAVEPOINTS - 1);
@@ -131,7 +121,7 @@ impl Transaction {
         released.map(|(_, settings)| settings).ok_or_else(|| {
             let message =
                 format!("there is no savepoint \"{name}\" among this transaction's last {MOST_SAVEPOINTS}");
-            Error::user(Code::UnknownSavepoint, message)
+            Error::user("unknown_savepoint", message)
         })
     }
 
@@ -158,18 +148,16 @@ impl Transaction {
             Isolation::ReadCommitted if self.snapshot.is_none() => Ok(()),
             Isolation::RepeatableRead if is_alone => Ok(()),
             _ => Err(Error::user(
-                Code::Unsupported,
+                "unsupported",
                 "a REPEATABLE READ or SERIALIZABLE transaction can only read; make this change in READ COMMITTED",
             )),
         }
     }
 
-    /// After BEGIN, a transaction may stay open for hours, which is longer than rows can be taken back for. Those of a
-    /// temporary table are let in all the same, since they are nobody else's.
+    /// After BEGIN, a transaction may stay open for hours, which is longer than rows can be taken back for.
     pub fn require_allowed(&self, effect: &Effect, ends_batch: bool) -> Result<()> {
         let why = match effect {
             Effect::None => return Ok(()),
-            Effect::NewRows(table) if is_temporary(table) && !self.has_savepoint => return Ok(()),
             Effect::NewRows(_) | Effect::Lasting if self.is_begun => {
                 "ROLLBACK could not undo that; run it outside a transaction, in autocommit"
             }
@@ -181,13 +169,7 @@ impl Transaction {
             }
             _ => return Ok(()),
         };
-        Err(Error::user(
-            Code::Unsupported,
-            format!(
-                "this would take effect at once, and {why}. For a tool that cannot, SET ballpark.autocommit = on; \
-                 for dbt, export PGOPTIONS='-c ballpark.autocommit=on'"
-            ),
-        ))
+        Err(Error::user("unsupported", format!("this would take effect at once, and {why}")))
     }
 
     /// Runs a statement that has this effect. It must give this id to the rows, table or view that it adds. It ends with its words on what it did.
@@ -284,7 +266,7 @@ impl Transaction {
         let since = own.begin_change(&catalog.referenced(), load_id);
         let outcome = running.await;
         if let (None, Ok((_, words))) = (load_id, &outcome)
-            && !words.ends_with(" 0 rows")
+            && !["deleted 0 rows", "updated 0 rows"].contains(&words.as_str())
         {
             own.has_corrected(since);
         }
@@ -294,14 +276,10 @@ impl Transaction {
         outcome
     }
 
-    pub fn has_changes(&self) -> bool {
-        self.has_lasting_change || !self.added.is_empty()
-    }
-
     /// Fails if anything stays.
     pub async fn take_back(self, gateway: &Gateway, caller: &Caller) -> Result<()> {
         let mut outcome = match self.has_lasting_change {
-            true => Err(Error::user(Code::Unsupported, "one of them cannot be undone")),
+            true => Err(Error::user("unsupported", "one of them cannot be undone")),
             false => Ok(()),
         };
         for added in self.added.iter().rev() {
@@ -347,10 +325,10 @@ fn made_nothing<T>(outcome: &Result<(T, String)>, name: &str) -> bool {
 
 fn changed_nothing(error: &Error) -> bool {
     error.kind == Kind::User
-        && ![Code::Cancelled, Code::Timeout, Code::OutcomeUnknown, Code::CatalogFull].contains(&error.code)
+        && !["cancelled", "timeout", "outcome_unknown", "catalog_full"].contains(&error.code.as_str())
 }
 
 fn stays(why: Error) -> Error {
     let advice = "so look before you run them again";
-    Error::user(Code::NotRolledBack, format!("some earlier changes were not rolled back, {advice} ({why})"))
+    Error::user("not_rolled_back", format!("some earlier changes were not rolled back, {advice} ({why})"))
 }

@@ -7,12 +7,12 @@ use arrow::datatypes::{
 };
 use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
-use ballpark_error::{Code, Error, Result};
-use ballpark_sql::{ParameterType, TimeKind};
+use ballpark_error::{Error, Result};
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
+use super::wire::ZERO_BYTE;
 use crate::{cells, text};
 
 /// PostgreSQL counts time from the year 2000.
@@ -41,19 +41,11 @@ pub fn pg_type(kind: &DataType) -> (Type, i32) {
     (plain, -1)
 }
 
-/// The same rows, with a zone on the timestamps that are instants.
-pub fn with_zones(rows: &RecordBatch, kinds: &[TimeKind]) -> Result<RecordBatch> {
+/// The answer to `sql`, with a zone on the timestamps that are instants.
+pub fn with_zoned_instants(rows: &RecordBatch, sql: &str) -> Result<RecordBatch> {
     let mut columns = rows.columns().to_vec();
-    for (at, &kind) in (0..columns.len()).zip(kinds).filter(|(_, kind)| **kind != TimeKind::Local) {
+    for at in ballpark_sql::instant_columns(sql, columns.len()) {
         if let DataType::Timestamp(unit, None) = *columns[at].data_type() {
-            if kind == TimeKind::Unknown {
-                let name = rows.schema_ref().field(at).name();
-                let advice = "cast it to TIMESTAMP or TIMESTAMPTZ, or have an admin say which by ALTER TABLE .. ALTER COLUMN .. TYPE";
-                let message = format!(
-                    "{name} comes from a column that an earlier release made, and may have had a zone; {advice}"
-                );
-                return Err(Error::user(Code::Unsupported, message));
-            }
             // A cast from a timestamp would go through the calendar, which has no infinity.
             let counts = cast(&columns[at], &DataType::Int64)?;
             columns[at] = cast(&counts, &DataType::Timestamp(unit, Some("+00:00".into())))?;
@@ -67,52 +59,9 @@ pub fn is_binary(formats: &[i16], at: usize) -> bool {
     formats.get(at).or(formats.first()) == Some(&1)
 }
 
-/// The type in which a client is asked for a parameter, if it has stated none.
-pub struct Asked {
-    pub oid: u32,
-    /// That of the parameter's place. A driver that is asked for an integer cuts 1.5 down to one, so it is asked for a numeric.
-    own: u32,
-}
-
-impl Asked {
-    /// JDBC may state this type when it sends the statement again. So if the client `sees_instants`, it is asked for a
-    /// timestamp only where an offset is to be dropped.
-    pub fn of(inferred: Option<&ParameterType>, sees_instants: bool) -> Self {
-        let kind = inferred.filter(|it| sees_instants && it.is_beside_timestamp()).map(|it| it.time_kind);
-        let own = match inferred.map(|it| &it.data_type) {
-            _ if kind == Some(TimeKind::Instant) => Type::TIMESTAMPTZ,
-            _ if kind == Some(TimeKind::Unknown) => Type::TEXT,
-            Some(DataType::Interval(_)) => Type::INTERVAL,
-            Some(other) => pg_type(other).0,
-            None => Type::TEXT,
-        };
-        let may_have_fraction = inferred.is_some_and(|it| it.data_type.is_integer() && !it.is_demanded);
-        Self { oid: if may_have_fraction { Type::NUMERIC.oid() } else { own.oid() }, own: own.oid() }
-    }
-
-    /// Of a value in the binary format.
-    pub fn literal(&self, value: &[u8]) -> Result<String> {
-        let number = (self.oid != self.own).then(|| read_numeric(value)).flatten();
-        match number.filter(|it| !it.contains('.')) {
-            Some(whole) => literal(Some(whole.as_bytes()), self.own, false),
-            None => literal(Some(value), self.oid, true),
-        }
-    }
-}
-
-/// Whether a parameter's text is like those of JDBC's `setTimestamp`, which sends no type.
-pub fn has_offset(value: &[u8]) -> bool {
-    value.first().is_some_and(u8::is_ascii_digit)
-        && str::from_utf8(value).is_ok_and(ballpark_sql::text_has_zone)
-}
-
-/// The type of such a parameter. As in PostgreSQL, its offset counts beside an instant and is dropped beside a local time.
-pub fn type_for_offset(inferred: &ParameterType) -> Option<Type> {
-    match Some(inferred.time_kind).filter(|_| inferred.is_beside_timestamp())? {
-        TimeKind::Local => Some(Type::TIMESTAMP),
-        TimeKind::Instant => Some(Type::TIMESTAMPTZ),
-        TimeKind::Unknown => None,
-    }
+/// A parameter of unstated type is asked for as text.
+pub fn or_text(oid: u32) -> u32 {
+    if oid == 0 { Type::TEXT.oid() } else { oid }
 }
 
 pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
@@ -146,7 +95,7 @@ pub fn require_no_zero_bytes(batch: &RecordBatch, formats: &[i16]) -> Result<()>
             let message = format!(
                 "{name} has a text with a zero byte, at which most clients would cut it off; {advice}"
             );
-            return Err(Error::user(Code::ZeroByte, message));
+            return Err(Error::user(ZERO_BYTE, message));
         }
     }
     Ok(())
@@ -234,7 +183,7 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
 /// A parameter as a SQL expression that holds nothing but its value.
 pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
     let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
-    let unreadable = || Error::user(Code::BadValue, format!("a parameter cannot be read as {kind}"));
+    let unreadable = || Error::user("bad_value", format!("a parameter cannot be read as {kind}"));
     let read = |bytes: &[u8]| {
         if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
     };
@@ -261,7 +210,7 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
     Ok(text::literal(value, sql_type))
 }
 
-pub fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
+fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
     Some(match *kind {
         Type::BOOL => (bytes.try_get_u8().ok()? != 0).to_string(),
         Type::INT2 => bytes.try_get_i16().ok()?.to_string(),
@@ -309,19 +258,13 @@ fn write_numeric(decimal: &str) -> Vec<u8> {
 
 fn read_numeric(bytes: &[u8]) -> Option<String> {
     let words: Vec<_> = bytes.as_chunks().0.iter().map(|&word| u16::from_be_bytes(word)).collect();
-    let [_, power, sign @ (0 | NEGATIVE), scale @ 0..=1100, ref digits @ ..] = words[..] else { return None };
+    let [_, power, sign @ (0 | NEGATIVE), scale @ 0..=38, ref digits @ ..] = words[..] else { return None };
     let power = Some(i32::from(power as i16)).filter(|power| *power < 10)?;
     let digit = |at: i32| {
         format!("{:04}", usize::try_from(power - at).ok().and_then(|at| digits.get(at)).unwrap_or(&0))
     };
     let whole: String = (0..=power.max(0)).rev().map(digit).collect();
-    let fraction: String = (-i32::from(scale.div_ceil(4))..0).rev().map(digit).collect();
+    let fraction: String = (-10..0).rev().map(digit).collect();
     let (sign, point) = (if sign == 0 { "" } else { "-" }, if scale == 0 { "" } else { "." });
-    let number = format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]);
-    // asyncpg sends a float with all the digits of its binary value, of which 1.1 has 52.
-    let is_exact = |float: &f64| format!("{float:.*}", usize::from(scale)) == number;
-    match number.parse::<f64>().ok().filter(|_| number.len() > 38).filter(is_exact) {
-        Some(float) if float.fract() != 0.0 => Some(float.to_string()),
-        _ => (scale <= 38).then_some(number),
-    }
+    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]))
 }

@@ -8,7 +8,7 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::array_value_to_string;
-use ballpark_error::{Code, Error};
+use ballpark_error::Error;
 use datafusion::common::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -169,6 +169,6 @@ impl ScalarUDFImpl for Lossless {
                  declare the column with more, as in DECIMAL(38, 9), or write ROUND(.., 3)"
             }
         };
-        Err(Error::user(Code::BadValue, format!("{:.40} {why}", array_value_to_string(&values, row)?)).into())
+        Err(Error::user("bad_value", format!("{:.40} {why}", array_value_to_string(&values, row)?)).into())
     }
 }

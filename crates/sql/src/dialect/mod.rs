@@ -15,14 +15,12 @@
 //! done here, as SQL is first planned, so that every schema is right from the start. The rest is in `adapt`.
 
 mod adapt;
-mod buckets;
 mod calendar;
 mod casts;
 mod coalesce;
 mod coercion;
 pub mod collect;
 mod covariance;
-mod digests;
 mod floats;
 mod frames;
 mod hyperbolic;
@@ -36,9 +34,8 @@ mod lossless;
 mod numbers;
 mod patterns;
 mod picks;
-pub mod quantile;
+mod quantile;
 mod refusals;
-mod series;
 mod sliding;
 mod spans;
 mod spelling;
@@ -51,7 +48,6 @@ mod zones;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use ballpark_error::Code;
 use ballpark_storage::LogicalType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::power;
@@ -68,11 +64,9 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub(crate) use adapt::MOST_SPELLED_OUT;
 pub use adapt::adapt;
-pub use buckets::TimeBucket;
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;
 use covariance::Covariance;
-pub use digests::Digest;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use hyperbolic::Hyperbolic;
@@ -83,14 +77,12 @@ pub use lossless::{Lossless, outgrows_float};
 pub use numbers::{follow_numbers, logical_types_of};
 use picks::Pick;
 pub use quantile::{Quantile, Quantiles};
-pub use series::Series;
 use sliding::WindowSum;
-pub use spelling::{Spelling, check_interval, has_zone};
+pub use spelling::{Spelling, check_interval};
 pub use stepwise::in_steps;
 use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
-pub use variance::Spread;
 use variance::Variance;
 pub use zones::TimeInZone;
 
@@ -112,7 +104,7 @@ pub const CAST_BRANCH: &str = "#cast branch";
 pub fn lost_places() -> ballpark_error::Error {
     let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many, \
                    and in Ibis use ballpark.ibis.connect";
-    ballpark_error::Error::user(Code::Unsupported, message)
+    ballpark_error::Error::user("unsupported", message)
 }
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
@@ -145,9 +137,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Lengthening::all(),
         Mended::all(),
         Hyperbolic::all(),
-        [TimeInZone.into(), TimeBucket.into()],
-        Digest::ALL.map(ScalarUDF::from),
-        Series::ALL.map(ScalarUDF::from),
+        [TimeInZone.into()],
         stepwise::Stepwise::all()
     )
     .collect()

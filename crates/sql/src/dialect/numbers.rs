@@ -84,14 +84,7 @@ impl Number {
     fn of_column(column: &FieldRef) -> Self {
         match LogicalType::of(column) {
             Some(LogicalType::HugeInt) => HUGEINT,
-            Some(
-                LogicalType::BareDecimal
-                | LogicalType::Instant
-                | LogicalType::InstantOrLocalTime
-                | LogicalType::LocalTime
-                | LogicalType::NumberOrVersion,
-            )
-            | None => Self::of(column.data_type()),
+            Some(LogicalType::BareDecimal) | None => Self::of(column.data_type()),
             Some(other) => StoredAsText(other),
         }
     }

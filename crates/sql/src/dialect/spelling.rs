@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Float64Type};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
 use ballpark_timezone::{parse_instant, split_zone_name};
 use datafusion::error::Result as Planned;
@@ -163,14 +163,14 @@ impl Spelling {
 }
 
 fn unsupported(text: &str, advice: &str) -> Error {
-    Error::user(Code::Unsupported, format!("'{text:.40}' is not supported; {advice}"))
+    Error::user("unsupported", format!("'{text:.40}' is not supported; {advice}"))
 }
 
 fn in_utc(text: &str) -> Result<String> {
     let unreadable = || {
         let advice =
             "write one like 2024-02-29 13:05:00 Europe/Oslo, or give its offset if clocks skip or repeat it";
-        Error::user(Code::BadValue, format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
+        Error::user("bad_value", format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
     };
     Ok(parse_instant(text).ok_or_else(unreadable)?.naive_utc().to_string())
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_timezone::Zone;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result as Planned;
@@ -55,8 +55,7 @@ impl ScalarUDFImpl for TimeInZone {
 }
 
 fn local_time(zone: &Zone, instant: i64) -> Result<i64> {
-    zone.local_time(instant)
-        .ok_or_else(|| Error::user(Code::Overflow, "a local time lies outside the calendar"))
+    zone.local_time(instant).ok_or_else(|| Error::user("overflow", "a local time lies outside the calendar"))
 }
 
 fn local_times<'a>(

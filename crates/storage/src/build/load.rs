@@ -9,7 +9,7 @@ use ballpark_error::{Error, Result};
 use crate::normalize;
 
 /// A batch, and a row in it.
-pub type Place = (u32, u32);
+pub(super) type Place = (u32, u32);
 
 pub(super) struct Load {
     pub batches: Vec<RecordBatch>,

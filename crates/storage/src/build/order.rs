@@ -133,9 +133,8 @@ fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
         return vec![rows];
     }
     let middle = rows.len() * (parts / 2) / parts;
-    if !rows.is_sorted_by_key(|row| row.time) || rows[middle - 1].time == rows[middle].time {
-        // A compaction brings its rows by position, so ties go by the half of the hash that says nothing of that.
-        rows.select_nth_unstable_by_key(middle, |row| (row.time, row.hash as u32));
+    if !rows.is_sorted_by_key(|row| row.time) {
+        rows.select_nth_unstable_by_key(middle, |row| row.time);
     }
     let (earlier, later) = rows.split_at_mut(middle);
     let mut bands = split_evenly(earlier, parts / 2);
@@ -146,7 +145,10 @@ fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
 /// Moves rows that are in a random order to evenly spaced positions. Those need not be stored, and give every slice its
 /// fair number of rows.
 fn space_evenly(rows: &mut [Row], positions: RangeInclusive<Position>) {
-    let line = Line::spread_over(positions, rows.len(), rand::random());
+    let width = u64::from(positions.end() - positions.start()) + 1;
+    let gap = width.div_ceil(rows.len() as u64);
+    let first = u64::from(*positions.start()) + rand::random_range(0..gap);
+    let line = Line::through(first as i64, (width - gap) as u32, rows.len());
     for (index, row) in rows.iter_mut().enumerate() {
         row.hash = (line.at(index) as u64) << 32 | index as u64;
     }

@@ -1,7 +1,6 @@
 //! How each stored type becomes streams.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
@@ -13,7 +12,6 @@ use super::numbers::Numbers;
 use super::text::{Dictionary, Text};
 use super::{Decoded, Selection, Strings, Writer, corrupt};
 use crate::Outlier;
-use crate::excerpt::LazyBusyRows;
 use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 
@@ -23,25 +21,6 @@ pub(crate) struct Column {
     /// Whether there is a value for each run, or one for each row.
     pub per_run: bool,
     pub outliers: Outliers,
-    #[serde(skip)]
-    pub searches: Searches,
-    /// It is stored after the rest of the footer, where an older file has nothing.
-    #[serde(skip)]
-    pub is_clustered: OnceLock<bool>,
-}
-
-/// What is known of the [searches](crate::SoughtValues) of one column of an open file.
-pub(crate) struct Searches {
-    /// The key of its filter in the cache, and of its copies in excerpts.
-    pub key: u128,
-    pub rows_read: AtomicUsize,
-    pub busy_rows: LazyBusyRows,
-}
-
-impl Default for Searches {
-    fn default() -> Self {
-        Self { key: rand::random(), rows_read: AtomicUsize::new(0), busy_rows: LazyBusyRows::default() }
-    }
 }
 
 /// Some rows in ascending order, and the bits of each one's value as a double.
@@ -130,15 +109,6 @@ impl Encoding {
             Self::Text(_) => [None, None],
         };
         streams.into_iter().flatten()
-    }
-
-    /// A type in which its values can be read with no schema at hand. Floats are then their bits.
-    pub fn plain_type(&self) -> DataType {
-        match self {
-            Self::Narrow(_) => DataType::Int64,
-            Self::Wide { .. } => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
-            Self::Coded { .. } | Self::Text(_) => DataType::Utf8View,
-        }
     }
 
     /// The one stream of a narrow column, or the codes of a coded one.

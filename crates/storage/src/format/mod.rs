@@ -8,8 +8,7 @@
 //! the pages of each stream | footer | footer length | footer CRC | file CRC | version | "BALLPARK"
 //! ```
 //!
-//! The footer is postcard, and then a byte for each column that says whether it is [clustered](crate::clustering).
-//! Older files lack those bytes. The four numbers after it are little-endian u32. No byte is trusted: whatever a
+//! The footer is postcard; the four numbers after it are little-endian u32. No byte is trusted: whatever a
 //! file holds, reading it gives values or the transient error `corrupt`.
 
 mod ahead;
@@ -19,30 +18,25 @@ mod grid;
 mod line;
 mod needs;
 mod numbers;
-mod packed;
 mod pages;
-mod picking;
 mod pinned;
 mod runs;
 mod selection;
 mod text;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
 pub use coded::tidy_dictionaries;
 pub use column::stored_integers;
-pub(crate) use column::{Column, Encoding, Outliers, Searches};
+pub(crate) use column::{Column, Encoding, Outliers};
 pub(crate) use line::Line;
 pub(crate) use needs::{Need, fetch};
 pub use numbers::PAGE_VALUES;
 pub(crate) use numbers::{Decoded, Numbers};
-pub(crate) use packed::Packed;
 pub(crate) use pages::Writer;
-#[cfg(target_arch = "x86_64")]
-pub(crate) use picking::look_up;
 pub(crate) use pinned::MOST_READ_TOGETHER;
 pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
@@ -74,8 +68,7 @@ pub(crate) struct Footer {
 impl Footer {
     /// Completes the file.
     pub fn write(&self, writer: Writer) -> Result<Bytes> {
-        let mut footer = postcard::to_stdvec(self).map_err(Error::bug)?;
-        footer.extend(self.columns.iter().map_while(|it| it.is_clustered.get().copied().map(u8::from)));
+        let footer = postcard::to_stdvec(self).map_err(Error::bug)?;
         let mut file = writer.into_bytes()?;
         file.extend(&footer);
         file.extend((footer.len() as u32).to_le_bytes());
@@ -99,17 +92,14 @@ impl Footer {
         let footer = start.map(|start| body[start..].to_vec());
         let footer = footer.filter(|footer| crc32fast::hash(footer) == checksum);
         let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
-        let footer = postcard::take_from_bytes::<Self>(&footer).ok().filter(|(it, _)| it.is_consistent());
-        let (mut footer, verdicts) = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
-        for (column, &verdict) in footer.columns.iter_mut().zip(verdicts) {
-            column.is_clustered = (verdict != 0).into();
-        }
+        let footer = postcard::from_bytes::<Self>(&footer).ok().filter(Self::is_consistent);
+        let mut footer = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
         footer.info.bytes = file.len() as u64;
         Ok(footer)
     }
 
     fn is_consistent(&self) -> bool {
-        let rows = self.info.stored_rows;
+        let rows = self.info.rows;
         rows <= MAX_ROWS as u64
             && rows == u64::from(self.runs.rows())
             && self.columns.len() == self.info.columns.len()
@@ -137,5 +127,5 @@ fn split_trailer(file: &Contents) -> Result<(&[u8], [u32; 4])> {
 
 #[cold]
 fn corrupt(what: &str) -> Error {
-    Error::transient(Code::Corrupt, format!("this copy cannot be read: {what}"))
+    Error::transient("corrupt", format!("this copy cannot be read: {what}"))
 }

@@ -14,29 +14,23 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::NullBuffer;
 use arrow::util::bit_util::get_bit;
 use ballpark_error::Result;
 use bitpacking::{BitPacker, BitPacker8x};
 use serde::{Deserialize, Serialize};
 
-use super::ahead::BYTES_AHEAD;
 use super::pages::{Pages, Writer};
-use super::picking::{Picked, Validity};
 use super::pinned::{Copies, Pinned};
 use super::{Ahead, Line, Need, Selection, corrupt, fetch};
 use crate::paging::{Contents, NO_STOP};
-use crate::simd::vectorized;
+use crate::simd::{extend_mapped, vectorized};
 
 /// One block of the packer: 256 values.
 pub const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
-/// Values are converted in blocks of this length, and the excess is dropped. That spares a short range a loop whose length
-/// the processor cannot predict.
+/// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
+/// it a loop whose length the processor cannot predict.
 const BLOCK: usize = 16;
-/// So few values of a page are taken straight from its packed bits.
-const FEW_LISTED: usize = 6;
-/// A read that ends with so many pages in a row is taken to be part of a scan, which will go on from there.
-const SCANNED_PAGES: usize = 8;
 /// So few pinned values are searched in next to no time.
 const FEW_PINNED: usize = 128;
 /// A read is taken to be of outliers if a pinned value is among so many of its first.
@@ -66,7 +60,7 @@ impl Numbers {
             nulls => (nulls == values.len()).then_some(None),
         };
         if let Some(line) = line {
-            return Self::on(line, values.len() as u32);
+            return Self { values: Values::Line(line), len: values.len() as u32, step: 1, pinned: None };
         }
         let step = match nulls {
             Some(nulls) => common_step(nulls.valid_indices().map(|index| values[index])),
@@ -82,11 +76,6 @@ impl Numbers {
         Self { values: Values::Paged(pages), len: values.len() as u32, step, pinned }
     }
 
-    /// With no line, all are NULL.
-    pub(super) fn on(line: Option<Line>, len: u32) -> Self {
-        Self { values: Values::Line(line), len, step: 1, pinned: None }
-    }
-
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -95,21 +84,8 @@ impl Numbers {
         if let Values::Paged(pages) = &self.values { Some(pages) } else { None }
     }
 
-    pub fn has_pages(&self) -> bool {
-        self.pages().is_some()
-    }
-
     pub fn is_resident(&self, file: &Contents) -> bool {
         self.pages().is_none_or(|pages| pages.is_resident(file))
-    }
-
-    pub(super) fn line(&self) -> Option<Line> {
-        if let Values::Line(line) = self.values { line } else { None }
-    }
-
-    /// Has the processor fetch what [`Self::list_pages`] will first wait for.
-    pub fn ask_for_directory(&self, file: &Contents, at: &Selection) {
-        self.pages().inspect(|pages| pages.ask_for_place(file, at.span().start as usize / PAGE_VALUES));
     }
 
     /// What reading these values takes. A line takes nothing.
@@ -144,46 +120,39 @@ impl Numbers {
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T + Copy,
     ) -> Result<()> {
-        let mut stretches = Vec::new();
-        self.list_pages(file, at, &mut stretches)?;
-        self.read_ahead(file, at, &Ahead::of(stretches), out, convert)
+        self.read_ahead(file, at, &Ahead::default(), out, convert)
     }
 
-    /// Lists the stretches of pages that reading these values will unpack, unless the disk may be needed for some.
+    /// Lists the pages that reading these values will unpack, unless the disk may be needed for some.
     pub fn list_pages<'a>(
         &self,
         file: &'a Contents,
         at: &Selection,
-        stretches: &mut Vec<&'a [u8]>,
+        pages: &mut Vec<&'a [u8]>,
     ) -> Result<()> {
         let Some(stored) = self.pages().filter(|pages| pages.is_resident(file)) else { return Ok(()) };
-        let (copies, mut pages) = (self.copies(file, at, true)?, 0..0);
+        let (copies, mut unlisted) = (self.copies(file, at, true)?, 0);
         let mut list = |first: u32, last: u32| {
-            if copies.is_some_and(|copies| copies.of_range(&(first..last + 1)).is_some()) {
-                return;
-            }
-            if first as usize / PAGE_VALUES > pages.end {
-                stretches
-                    .extend((!pages.is_empty()).then(|| stored.unchecked(file, pages.clone(), 0)).flatten());
-                pages.start = first as usize / PAGE_VALUES;
-            }
-            pages.end = last as usize / PAGE_VALUES + 1;
-        };
-        match at {
-            Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
-            Selection::List(all) => {
-                let is_dense =
-                    |some: &[u32]| some[some.len() - 1].wrapping_sub(some[0]) as usize <= 128 * some.len();
-                for some in all.chunks(32) {
-                    match copies.is_none() && is_dense(some) {
-                        true => list(some[0], some[some.len() - 1]),
-                        false => some.iter().for_each(|&index| list(index, index)),
-                    }
+            let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
+            if !these.is_empty() && copies.is_none_or(|copies| copies.of_range(&(first..last + 1)).is_none())
+            {
+                unlisted = these.end;
+                for page in these {
+                    pages.push(stored.unchecked(file, page).unwrap_or_default());
                 }
             }
-        }
-        let more = if pages.len() >= SCANNED_PAGES { BYTES_AHEAD } else { 0 };
-        stretches.extend((!pages.is_empty()).then(|| stored.unchecked(file, pages, more)).flatten());
+        };
+        vectorized(
+            #[inline(always)]
+            || match at {
+                Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
+                Selection::List(all) => {
+                    for here in by_page(all) {
+                        list(here[0], here[here.len() - 1]);
+                    }
+                }
+            },
+        );
         Ok(())
     }
 
@@ -255,34 +224,12 @@ impl<T> Decoded<T> {
         (self.values, nulls.filter(|nulls| nulls.null_count() > 0))
     }
 
-    /// With no `validity`, none of the values is NULL.
+    #[inline(always)]
+    fn extend(&mut self, from: &[u32], convert: impl Fn(u32) -> T) {
+        extend_mapped(&mut self.values, from, convert);
+    }
+
     #[inline]
-    pub fn extend(&mut self, values: impl Iterator<Item = T>, validity: Option<BooleanBuffer>) {
-        if let Some(validity) = validity {
-            self.validity().append_buffer(&validity);
-        }
-        self.values.extend(values);
-    }
-
-    /// Whole blocks leave the compiler no odd values to take one by one.
-    #[inline(always)]
-    fn extend_in_blocks(&mut self, from: &[u32], convert: impl Fn(u32) -> T + Copy) {
-        self.values.reserve(from.len());
-        let places = self.values.spare_capacity_mut()[..from.len()].as_chunks_mut::<BLOCK>().0;
-        let len = places.len() * BLOCK;
-        for (places, block) in places.iter_mut().zip(from.as_chunks::<BLOCK>().0) {
-            let block = *block;
-            for (place, low) in places.iter_mut().zip(block) {
-                place.write(convert(low));
-            }
-            // Without this the compiler vectorises across the blocks, by gathers.
-            std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
-        }
-        // SAFETY: just so many more values have been written.
-        unsafe { self.values.set_len(self.values.len() + len) };
-    }
-
-    #[inline(always)]
     pub(super) fn push(&mut self, value: T, valid: bool) {
         if !valid {
             self.validity().append(false);
@@ -302,7 +249,7 @@ pub(super) struct Cursor<'a> {
     file: &'a Contents,
     page: usize,
     least: i64,
-    validity: Option<Validity>,
+    validity: Option<[u8; PAGE_VALUES / 8]>,
     low: [u32; PAGE_VALUES + BLOCK],
     high: Option<Box<[u32; PAGE_VALUES]>>,
     ahead: Option<&'a Ahead<'a>>,
@@ -316,6 +263,11 @@ impl<'a> Cursor<'a> {
     pub fn get(&mut self, index: u32) -> Result<i64> {
         self.turn_to(index)?;
         Ok(self.value(index as usize % PAGE_VALUES))
+    }
+
+    /// Of an index on the page that was read last.
+    pub fn is_valid(&self, index: u32) -> bool {
+        self.validity.as_ref().is_none_or(|validity| get_bit(validity, index as usize % PAGE_VALUES))
     }
 
     /// In a sorted stream of 32-bit numbers, how many of this page's values are less than `value`.
@@ -346,12 +298,12 @@ impl<'a> Cursor<'a> {
                 out.validity().append_packed_range(slots.clone(), validity);
             }
             match self.short_cut() {
-                Some(value_of) => {
+                Some(value_of) if slots.len() <= BLOCK => {
                     let len = out.values.len() + slots.len();
-                    let blocks = &self.low[first..][..slots.len().next_multiple_of(BLOCK)];
-                    out.extend_in_blocks(blocks, move |low| convert(value_of(low)));
+                    out.extend(&self.low[first..][..BLOCK], move |low| convert(value_of(low)));
                     out.values.truncate(len);
                 }
+                Some(value_of) => out.extend(&self.low[slots], move |low| convert(value_of(low))),
                 None => out.values.extend(slots.map(|slot| convert(self.value(slot)))),
             }
         }
@@ -361,55 +313,34 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     fn read_list<T>(
         &mut self,
-        mut list: &[u32],
+        list: &[u32],
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T + Copy,
     ) -> Result<()> {
-        if list.last().is_some_and(|&last| last >= self.numbers.len) {
-            return Err(corrupt("a stream ends too soon"));
-        }
-        let mut picked = Picked { values: [0; PAGE_VALUES], validity: [0; _] };
-        while let Some(&first) = list.first() {
-            let (page, last) = (first as usize / PAGE_VALUES, first | (PAGE_VALUES as u32 - 1));
-            let here = || by_page(list).next().unwrap_or_default();
-            if let Some(values) = self.copies_unless_at(first).and_then(|copies| copies.of_list(here())) {
+        for here in by_page(list) {
+            let last = here[here.len() - 1];
+            if let Some(values) = self.copies_unless_at(last).and_then(|copies| copies.of_list(here)) {
                 out.values.extend(values.map(convert));
-                list = &list[here().len()..];
                 continue;
             }
-            if let Some(pages) = self.numbers.pages()
-                && list.get(FEW_LISTED).is_none_or(|&index| index > last)
-            {
-                let (step, mut count) = (self.numbers.step, 0);
-                read_page((self.file, self.ahead, self.is_fetched), pages, page, |page| {
-                    while let Some(&index) = list.get(count).filter(|&&index| index <= last) {
-                        let slot = index as usize % PAGE_VALUES;
-                        let value = page.least.wrapping_add_unsigned(page.distance(slot).wrapping_mul(step));
-                        out.push(convert(value), page.validity.is_none_or(|bits| get_bit(bits, slot)));
-                        count += 1;
-                    }
-                })?;
-                list = &list[count..];
-                continue;
-            }
-            self.turn_to(first)?;
-            let low = self.low.first_chunk().expect("it holds a page");
-            let count = picked.pick(low, self.validity.as_ref(), list);
-            if self.validity.is_some() {
-                out.validity().append_packed_range(0..count, &picked.validity);
+            self.turn_to(last)?;
+            let slots = here.iter().map(|&index| index as usize % PAGE_VALUES);
+            if let Some(validity) = &self.validity {
+                let builder = out.validity();
+                for some in here.chunks(64) {
+                    let is_valid = |index: u32| u64::from(get_bit(validity, index as usize % PAGE_VALUES));
+                    builder.append_word(
+                        some.iter().rfold(0, |word, &index| word << 1 | is_valid(index)),
+                        some.len(),
+                    );
+                }
             }
             if let Some(value_of) = self.short_cut() {
-                let len = out.values.len() + count;
-                out.extend_in_blocks(&picked.values[..count.next_multiple_of(BLOCK)], move |low| {
-                    convert(value_of(low))
-                });
-                out.values.truncate(len);
+                let low = &self.low;
+                out.extend(here, move |index| convert(value_of(low[index as usize % PAGE_VALUES])));
             } else {
-                out.values.extend(
-                    list[..count].iter().map(|&index| convert(self.value(index as usize % PAGE_VALUES))),
-                );
+                out.values.extend(slots.map(|slot| convert(self.value(slot))));
             }
-            list = &list[count..];
         }
         Ok(())
     }
@@ -422,7 +353,7 @@ impl<'a> Cursor<'a> {
 
     /// Most pages need only a 32-bit multiplication and an addition, which vectorise.
     #[inline(always)]
-    fn short_cut(&self) -> Option<impl Fn(u32) -> i64 + Copy + use<>> {
+    fn short_cut(&self) -> Option<impl Fn(u32) -> i64 + use<>> {
         let (least, step) =
             (self.least, u32::try_from(self.numbers.step).ok().filter(|_| self.high.is_none())?);
         Some(move |low| least.wrapping_add_unsigned(u64::from(low) * u64::from(step)))
@@ -462,8 +393,16 @@ impl<'a> Cursor<'a> {
                 return Ok(());
             }
         };
-        let Self { file, ahead, is_fetched, .. } = *self;
-        read_page((file, ahead, is_fetched), pages, page, |Page { least, bits, validity, packed }| {
+        self.ahead.inspect(|ahead| ahead.step());
+        if !self.is_fetched {
+            pages.fetch(self.file, page)?;
+        }
+        pages.read(self.file, page, |content| {
+            let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
+            let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
+            if bits > 64 || packed.len() != usize::from(bits) * PAGE_VALUES / 8 {
+                return None;
+            }
             let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low[..PAGE_VALUES], bits.min(32));
             if bits > 32 {
                 let high = self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES]));
@@ -471,84 +410,36 @@ impl<'a> Cursor<'a> {
             } else {
                 self.high = None;
             }
-            (self.validity, self.least) = (validity.copied(), least);
+            self.validity = validity.try_into().ok();
+            self.least = i64::from_le_bytes(least);
+            Some(())
         })?;
         self.page = page;
         Ok(())
     }
 }
 
-/// A page as it lies in its file, not yet checked.
-struct Page<'a> {
-    least: i64,
-    bits: u8,
-    validity: Option<&'a Validity>,
-    packed: &'a [u8],
-}
-
-impl Page<'_> {
-    #[inline(always)]
-    fn distance(&self, slot: usize) -> u64 {
-        let bits = usize::from(self.bits);
-        let low = packed_value(self.packed, bits.min(32), slot);
-        if bits <= 32 {
-            low
-        } else {
-            low | packed_value(&self.packed[4 * PAGE_VALUES..], bits - 32, slot) << 32
-        }
-    }
-}
-
-/// The packer deals values to eight lanes in turn, and fills each lane's words of 32 bits from the bottom.
+/// The indexes on each page. They are counted a block at a time, with no branch for each.
 #[inline(always)]
-fn packed_value(packed: &[u8], bits: usize, slot: usize) -> u64 {
-    let (words, first) = (packed.as_chunks::<4>().0, slot / 8 * bits);
-    let word = |bit: usize| words.get(bit / 32 * 8 + slot % 8).map_or(0, |word| u32::from_le_bytes(*word));
-    let both = u64::from(word(first)) | u64::from(word((first + bits).saturating_sub(1))) << 32;
-    both >> (first % 32) & ((1 << bits) - 1)
-}
-
-/// Has `copy` take what it needs from a page, and fails if the page then proves to be damaged.
-#[inline(always)]
-fn read_page(
-    (file, ahead, is_fetched): (&Contents, Option<&Ahead>, bool),
-    pages: &Pages,
-    page: usize,
-    copy: impl FnOnce(Page),
-) -> Result<()> {
-    if !is_fetched {
-        pages.fetch(file, page)?;
-    }
-    pages.read(
-        file,
-        page,
+pub(super) fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
+    const COUNTED: usize = 32;
+    std::iter::from_fn(
         #[inline(always)]
-        |content| {
-            ahead.inspect(|ahead| ahead.step(content.len()));
-            let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
-            let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
-            (bits <= 64 && packed.len() == usize::from(bits) * PAGE_VALUES / 8).then(|| {
-                copy(Page {
-                    least: i64::from_le_bytes(least),
-                    bits,
-                    validity: validity.try_into().ok(),
-                    packed,
-                });
-            })
+        move || {
+            let last = *list.first()? | (PAGE_VALUES as u32 - 1);
+            let mut whole = 0;
+            while list.get(whole + COUNTED).is_some_and(|&index| index <= last) {
+                whole += COUNTED;
+            }
+            let more = match list[whole..].first_chunk::<COUNTED>() {
+                Some(block) => {
+                    block.iter().fold(0, |count, &index| count + u32::from(index <= last)) as usize
+                }
+                None => list[whole..].partition_point(|&index| index <= last),
+            };
+            list.split_off(..(whole + more).max(1))
         },
     )
-}
-
-/// The indexes on each page.
-pub(super) fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
-    std::iter::from_fn(move || {
-        let last = *list.first()? | (PAGE_VALUES as u32 - 1);
-        let mut end = 1;
-        while list.get(end).is_some_and(|&index| index <= last) {
-            end *= 4;
-        }
-        list.split_off(..list[..end.min(list.len())].partition_point(|&index| index <= last).max(1))
-    })
 }
 
 fn common_step(mut values: impl Iterator<Item = i64>) -> u64 {

@@ -40,34 +40,11 @@ impl Selection {
 
     /// Whether it has more than a few indexes, and more than one in so many of those from its first to its last.
     pub fn is_denser_than(&self, spacing: usize) -> bool {
-        self.len() > super::MOST_READ_TOGETHER + self.span().len() / spacing
-    }
-
-    /// From its first index to its last.
-    pub fn span(&self) -> Range<u32> {
-        match self {
-            Self::Ranges(ranges) => ranges.last().map_or(0..0, |last| ranges[0].start..last.end),
-            Self::List(list) => list.last().map_or(0..0, |last| list[0]..last + 1),
-        }
-    }
-
-    /// One bit for each index from `first` to its last, which is set if it has that index. It has none before `first`.
-    pub fn bits_from(&self, first: u32) -> Vec<u64> {
-        let mut words = vec![0; self.span().end.saturating_sub(first).div_ceil(64) as usize];
-        match self {
-            Self::List(list) => {
-                list.iter().map(|it| it - first).for_each(|bit| words[bit as usize / 64] |= 1 << (bit % 64))
-            }
-            Self::Ranges(ranges) => {
-                for range in ranges {
-                    let [start, last] = [range.start, range.end - 1].map(|index| (index - first) as usize);
-                    words[start / 64] |= u64::MAX << (start % 64);
-                    words[start / 64 + 1..last / 64 + 1].fill(u64::MAX);
-                    words[last / 64] &= u64::MAX >> (63 - last % 64);
-                }
-            }
-        }
-        words
+        let spanned = match self {
+            Self::Ranges(ranges) => ranges.last().map_or(0, |last| last.end - ranges[0].start),
+            Self::List(list) => list.last().map_or(0, |last| last - list[0]),
+        };
+        self.len() > super::MOST_READ_TOGETHER + spanned as usize / spacing
     }
 
     pub fn iter(&self) -> impl Iterator<Item = u32> {
@@ -81,9 +58,6 @@ impl Selection {
     pub fn pick(&self, offsets: &[u32]) -> Self {
         match self {
             _ if offsets.len() == self.len() => self.clone(),
-            Self::Ranges(ranges) if let [Range { start, .. }] = ranges[..] => {
-                Self::List(crate::mapped(offsets, move |offset| start + offset))
-            }
             Self::Ranges(ranges) => {
                 let (mut picked, mut rest, mut before) = (Vec::with_capacity(offsets.len()), offsets, 0);
                 for range in ranges {

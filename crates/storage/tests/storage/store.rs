@@ -96,7 +96,7 @@ fn damaged_and_misnamed_segments_are_not_taken_in() {
     let mut damaged = bytes.to_vec();
     damaged[100] ^= 1;
     for bad in [damaged.into(), segment().1] {
-        assert_eq!(store.put(id, &bad).unwrap_err().code.as_str(), "corrupt");
+        assert_eq!(store.put(id, &bad).unwrap_err().code, "corrupt");
     }
     assert!(store.get(id).unwrap().is_none());
 }
@@ -114,7 +114,7 @@ fn a_file_that_is_cut_short_under_its_readers_gives_right_rows_or_an_error() {
         let read_until_refused = || loop {
             match rows.positions().and_then(|positions| rows.read(0, &DataType::Int64).map(|_| positions)) {
                 Ok(positions) => assert!(positions == sound),
-                Err(error) => return assert_eq!(error.code.as_str(), "corrupt"),
+                Err(error) => return assert_eq!(error.code, "corrupt"),
             }
         };
         std::thread::scope(|scope| {

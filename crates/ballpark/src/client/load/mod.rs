@@ -1,6 +1,5 @@
 //! `ballpark load`: files, folders, buckets and tables, as a single atomic load. `ballpark sync` repeats it for what is new.
 
-mod follow;
 mod note;
 mod parts;
 mod sync;
@@ -9,12 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use arrow_schema::SchemaRef;
 use ballpark_cluster::Replacing;
-use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{Depth, File, Format, Listing, OPERATION_COLUMN, SOURCE_PREFIX, Survey, is_remote};
+use ballpark_error::{Error, Result};
+use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
 use ballpark_sql::{column_type_name, quoted};
-use ballpark_storage::{find_column, key_names};
 use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
 
@@ -22,7 +20,7 @@ pub use self::sync::{SyncOptions, sync};
 use super::connection::Client;
 use super::digits::thousands;
 use super::update::Query;
-use super::upload::{Loaded, UpsertOptions};
+use super::upload::Loaded;
 use crate::client::printable_lines;
 
 /// Longer names are not lined up.
@@ -41,21 +39,6 @@ pub struct Target {
     /// For a new table: conditions on this date or timestamp skip whole files
     #[arg(long, value_name = "COLUMN")]
     time_column: Option<String>,
-    /// For a new table: no two rows may have the same values here, and none may be NULL. The first is the shard key, unless you name one
-    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
-    primary_key: Vec<String>,
-    /// Replace the rows that have the same primary keys. Of several with one key, the last counts
-    #[arg(long)]
-    upsert: bool,
-    /// Upsert, but never replace or delete a row that has a higher value here, nor bring back one that was deleted at a higher
-    #[arg(long, value_name = "COLUMN")]
-    version_column: Option<String>,
-    /// Upsert, but delete the keys of the rows that have d or delete here. The others have c, i, r, u, insert or update
-    #[arg(long, value_name = "COLUMN")]
-    operation_column: Option<String>,
-    /// Debezium's deletions have their whole rows, so one with a lower version than its row is late, and is not refused
-    #[arg(long, requires = "version_column")]
-    whole_deletions: bool,
     /// After so many MiB of files, make sure that an interruption will not lose them [default: 8 GiB, or 1 GiB for each worker that reads]
     #[arg(long, value_name = "MIB", value_parser = 1..=1 << 30)]
     checkpoint_every: Option<i64>,
@@ -106,17 +89,11 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
     listing.notes.iter().for_each(|note| say(note));
     if listing.files.is_empty() && !listing.is_table() {
         return Err(Error::user(
-            Code::BadFile,
+            "bad_file",
             format!("{} has no files to load", target.sources.join(" and ")),
         ));
     }
     let replacing = replace_where.map(Replacing::Where).or(replace.then_some(Replacing::All));
-    if replacing.is_some() && target.upsert().is_some() {
-        return Err(Error::user(
-            Code::BadRequest,
-            "a load either replaces rows by their keys, or by --replace or --replace-where",
-        ));
-    }
     let job = Job {
         client,
         files: listing.files.clone(),
@@ -134,21 +111,6 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
 }
 
 impl Target {
-    /// `None` for a load that only adds rows.
-    fn upsert(&self) -> Option<UpsertOptions> {
-        let of_debezium = (self.reading.format == Some(Format::Debezium)).then(|| OPERATION_COLUMN.into());
-        let (version_column, operation_column) =
-            (self.version_column.clone(), of_debezium.or(self.operation_column.clone()));
-        let upsert = self.upsert || version_column.is_some() || operation_column.is_some();
-        upsert.then_some(UpsertOptions {
-            upsert,
-            version_column,
-            operation_column,
-            whole_deletions: self.whole_deletions,
-            mirrors: false,
-        })
-    }
-
     async fn list(&self) -> Result<Arc<Listing>> {
         let (sources, options) = (self.sources.clone(), self.reading.clone());
         spawn_blocking(move || ballpark_lake::list(&sources, &options))
@@ -216,20 +178,20 @@ impl Job<'_> {
             if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
         let survey = self.survey(depth).await?;
         let outcome = match self.load(&survey, &id).await {
-            Err(error) if error.code == Code::UnforeseenValue && may_look_again && depth == Depth::Sample => {
+            Err(error) if error.code == UNFORESEEN && may_look_again && depth == Depth::Sample => {
                 (self.say)("The first rows were not like the rest, so all are being looked at.");
                 self.load(&self.survey(Depth::Whole).await?, &id).await
             }
             outcome => outcome,
         };
-        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code {
-            Code::LoadIdReused if is_compared => {
+        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code.as_str() {
+            "load_id_reused" if is_compared => {
                 let message = format!(
                     "the files have changed since, and have other rows, so nothing was loaded; take the first ones back with \
                      `ballpark undo` and run this again, or to add all these to them, first DROP TABLE {}",
                     quoted(&self.note_name())
                 );
-                Error::user(Code::SourceChanged, message)
+                Error::user("source_changed", message)
             }
             _ => error,
         })?;
@@ -248,10 +210,7 @@ impl Job<'_> {
 
     /// Settles the columns, and says what was chosen.
     async fn survey(&self, depth: Depth) -> Result<Survey> {
-        let source_field =
-            self.target.version_column.as_ref().and_then(|name| name.strip_prefix(SOURCE_PREFIX));
-        let mut options = self.target.reading.clone();
-        options.source_field = source_field.map(String::from);
+        let options = self.target.reading.clone();
         // A job that is run again is compared by the columns that it had, even those that it is now told to skip.
         if let Some(id) = &self.load_id
             && let Some(then) = self.client.sources(&self.target.table, Some(id)).await?.columns_then
@@ -270,15 +229,10 @@ impl Job<'_> {
     async fn survey_for(
         &self,
         table: Option<SchemaRef>,
-        mut options: ballpark_lake::Options,
+        options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
-        options.primary_key =
-            table.as_ref().map_or(self.target.primary_key.clone(), |table| key_names(table));
         let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
-        let operations = self.target.upsert().and_then(|it| it.operation_column);
-        let schema =
-            schema.map(|table| operations.iter().fold(table, |table, name| with_text_column(&table, name)));
         let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
         let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
         if let Some(table) = table
@@ -319,7 +273,7 @@ impl Job<'_> {
         match has_padded.await {
             Ok(false) => Ok(()),
             Ok(true) => Err(Error::user(
-                Code::BadValue,
+                "bad_value",
                 format!(
                     "the file has spaces around its fields, and so have texts in {table}, which trimmed ones would not equal; {ADVICE}"
                 ),
@@ -332,7 +286,7 @@ impl Job<'_> {
 
     async fn load(&self, Survey { reading, new_columns, .. }: &Survey, id: &str) -> Result<Loaded> {
         if !new_columns.is_empty() && new_columns.len() < reading.schema().fields().len() {
-            let add = |it: &Field| {
+            let add = |it: &arrow_schema::Field| {
                 format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), column_type_name(it))
             };
             let additions: Vec<_> = new_columns.iter().map(add).collect();
@@ -342,13 +296,6 @@ impl Job<'_> {
         }
         self.send(reading, id).await
     }
-}
-
-/// The columns, and a text of this name unless they have one.
-fn with_text_column(columns: &SchemaRef, name: &str) -> SchemaRef {
-    let added =
-        find_column(columns, name).is_none().then(|| Arc::new(Field::new(name, DataType::Utf8View, true)));
-    Schema::new(Vec::from_iter(columns.fields().iter().cloned().chain(added))).into()
 }
 
 pub async fn undo(client: &Client, table: &str, load_id: &str) -> Result<()> {

@@ -8,14 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use arrow_schema::Schema;
 use ballpark_catalog::staging_name;
-use ballpark_cluster::{Publish, Replacing};
-use ballpark_error::{Code, Error, Result};
+use ballpark_cluster::{OUTSIDE_RANGE, Publish, Replacing};
+use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_server::ImportRequest;
 use ballpark_sql::quoted;
-use ballpark_storage::with_primary_key;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,9 +46,6 @@ impl Job<'_> {
             }
             false => json!([absolute, reading, self.load_id, shard_key, time_column]),
         };
-        if !self.target.primary_key.is_empty() {
-            command = json!([command, self.target.primary_key]);
-        }
         // A pipe has the same name whatever comes through it, so only the condition tells such commands apart.
         if let Some(Replacing::Where(condition)) = &self.replacing
             && self.listing.files.iter().any(|file| file.copy_of.is_some())
@@ -62,14 +57,11 @@ impl Job<'_> {
 
     pub(super) async fn send(&self, reading: &Arc<Reading>, id: &str) -> Result<Loaded> {
         let sources = self.client.sources(&self.target.table, Some(id)).await?;
-        // The order of an upsert's rows counts, so they all pass through here, in one part.
-        let upsert = self.target.upsert();
-        let workers_read = upsert.is_none()
-            && !self.files.is_empty()
-            && self.files.iter().all(|file| sources.allowed.allow(&file.place));
+        let workers_read =
+            !self.files.is_empty() && self.files.iter().all(|file| sources.allowed.allow(&file.place));
         if workers_read {
             (self.say)("The workers read the files themselves.");
-        } else if upsert.is_none() && self.files.iter().any(|file| is_remote(&file.place)) {
+        } else if self.files.iter().any(|file| is_remote(&file.place)) {
             (self.say)(
                 "The rows pass through this machine. The workers would read them faster, if an admin gave --allow-source.",
             );
@@ -84,7 +76,7 @@ impl Job<'_> {
         let is_one_part = bytes(&self.files) <= part_bytes
             && (!workers_read || File::in_groups(&self.files, u64::MAX).len() <= 1);
         // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = self.replacing.is_none() && (sources.has_load || is_one_part || upsert.is_some());
+        let is_whole = self.replacing.is_none() && (sources.has_load || is_one_part);
         // A file that is named twice would be taken for one that had been loaded already.
         let part_bytes =
             if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };
@@ -104,8 +96,6 @@ impl Job<'_> {
             since: Some(sources.snapshot),
             shard_key: self.target.shard_key.clone(),
             time_column: self.target.time_column.clone(),
-            primary_key: self.target.primary_key.clone(),
-            upsert,
             load_id: Some(id.into()),
             new_files_only: self.files_seen.is_some(),
             files_seen: self.files_seen,
@@ -129,11 +119,7 @@ impl Courier<'_> {
         let discard = || client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name)));
 
         let mut staged = client.sources(&name, None).await?.provenance;
-        let keyless = |schema: &Schema| with_primary_key(schema, &[]);
-        if client
-            .schema(&name)
-            .await?
-            .is_some_and(|schema| keyless(&schema) != keyless(&self.reading.schema()))
+        if client.schema(&name).await?.is_some_and(|schema| schema != self.reading.schema())
             || staged.files.iter().any(|(file, version)| wanted.get(file) != Some(version))
         {
             discard().await?;
@@ -169,7 +155,7 @@ impl Courier<'_> {
             let staged = client.sources(&name, None).await?.provenance;
             if staged.files.iter().ne(&wanted) {
                 return Err(Error::user(
-                    Code::TableChanged,
+                    "table_changed",
                     "the same command was run twice at once; see if the other finished",
                 ));
             }
@@ -197,10 +183,7 @@ impl Courier<'_> {
         match outcome.await {
             // Another command has put the same rows in, so these are spare.
             Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
-            Err(error)
-                if [Code::LoadIdReused, Code::DuplicateKey, Code::NullKey, Code::OutsideRange]
-                    .contains(&error.code) =>
-            {
+            Err(error) if ["load_id_reused", OUTSIDE_RANGE].contains(&error.code.as_str()) => {
                 discard().await.and(Err(error))
             }
             Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {

@@ -7,16 +7,15 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use ballpark_cluster::Replacing;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Listing, is_remote};
 
-use super::follow::follow_changes;
 use super::{Job, Target};
 use crate::client::connection::Client;
 use crate::client::printable_lines;
 
 /// How a load ends when another command got there first.
-const OVERTAKEN: [Code; 3] = [Code::RepeatedFile, Code::TableChanged, Code::SourceChanged];
+const OVERTAKEN: [&str; 3] = ["repeated_file", "table_changed", "source_changed"];
 
 #[derive(clap::Args)]
 pub struct SyncOptions {
@@ -26,7 +25,7 @@ pub struct SyncOptions {
     // Keeps a table in step with a source whose files change or go (nothing was measured). Off because it
     // deletes rows, and reads the whole source again. Turn it on when the table is only a mirror of that
     // source. See journal/bugs/l13-sync-wipes-other-rows.md.
-    /// When a file is deleted or changed at the source, replace the table's rows with the source's, in one step. Given a primary key, only those that have changed in a Delta table are sent [default: refuse]
+    /// When a file is deleted or changed at the source, replace all the table's rows with the source's, in one step [default: refuse]
     #[arg(long)]
     follow_deletions: bool,
     #[command(flatten)]
@@ -35,8 +34,7 @@ pub struct SyncOptions {
 
 pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
     let pause = options.every.map(Duration::try_from_secs_f64).transpose();
-    let Some(pause) =
-        pause.map_err(|_| Error::user(Code::BadRequest, "--every takes a number of seconds"))?
+    let Some(pause) = pause.map_err(|_| Error::user("bad_request", "--every takes a number of seconds"))?
     else {
         if !catch_up(client, &options).await? {
             println!("{} is in step; there is nothing new.", options.target.table);
@@ -45,7 +43,7 @@ pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
     };
     loop {
         match catch_up(client, &options).await {
-            Err(error) if error.is_transient() || OVERTAKEN.contains(&error.code) => {
+            Err(error) if error.is_transient() || OVERTAKEN.contains(&error.code.as_str()) => {
                 eprintln!("warning: {}; this will be tried again", printable_lines(&error));
             }
             outcome => drop(outcome?),
@@ -60,13 +58,12 @@ async fn catch_up(
     SyncOptions { target, follow_deletions, .. }: &SyncOptions,
 ) -> Result<bool> {
     // In this order, a file that another command has just loaded is never taken for one that is gone.
-    let had = client.sources(&target.table, None).await?;
-    let loaded = &had.provenance;
+    let loaded = client.sources(&target.table, None).await?.provenance;
     let listing = target.list().await?;
     let present = File::versions(&listing.files);
     if present.len() < listing.files.len() || listing.files.iter().any(|file| file.copy_of.is_some()) {
         return Err(Error::user(
-            Code::BadRequest,
+            "bad_request",
             "sync takes folders, patterns or a table, which name each file once",
         ));
     }
@@ -76,7 +73,7 @@ async fn catch_up(
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
         return Err(Error::user(
-            Code::SourceDeleted,
+            "source_deleted",
             "the source has no files at all; if that is right, DROP the table",
         ));
     }
@@ -88,7 +85,7 @@ async fn catch_up(
             "{} has {name}, which is not of this source, so nothing was loaded or deleted; {advice}",
             target.table
         );
-        return Err(Error::user(Code::OtherSource, message));
+        return Err(Error::user("other_source", message));
     }
     let stale = stale.first().copied();
     match stale {
@@ -100,19 +97,9 @@ async fn catch_up(
                 let advice =
                     "give --follow-deletions to replace the table's rows with those that the source has now";
                 return Err(Error::user(
-                    Code::SourceDeleted,
+                    "source_deleted",
                     format!("{situation}, so nothing was loaded; {advice}"),
                 ));
-            }
-            if target.upsert().is_some() {
-                let advice = "a file of changes must stay as it was loaded";
-                return Err(Error::user(
-                    Code::SourceDeleted,
-                    format!("{situation}, so nothing was loaded; {advice}"),
-                ));
-            }
-            if follow_changes(client, target, &listing, &had).await? {
-                return Ok(true);
             }
             println!("{}, so all its rows are being replaced.", printable_lines(&situation));
         }

@@ -6,15 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use semver::Version;
 use tokio::time::timeout;
 
 const FLAGS: &[&str] = &[
     // New queries wait while there is no leader.
+    "--heartbeat-interval=50",
     "--election-timeout=500",
-    // Heartbeats are most of what an idle member does, and etcd allows no fewer than five to a timeout.
-    "--heartbeat-interval=100",
     "--pre-vote",
     // The check refuses a change of members for 5 s after any of them connects. `rejoin` has a quorum.
     "--strict-reconfig-check=false",
@@ -56,15 +55,13 @@ impl Program {
         let mut etcd = Command::new(&self.path);
         // The certificate proves membership. Behind a proxy or NAT, the sender's address would not match it.
         etcd.args(FLAGS).arg(format!("--{prefix}peer-skip-client-san-verification"));
-        // Each coordinator sends one request at a time, so more threads only wake one another.
-        etcd.env("GOMAXPROCS", std::env::var_os("GOMAXPROCS").unwrap_or_else(|| "1".into()));
         etcd
     }
 }
 
 pub fn cannot_run(program: &Path, why: impl std::fmt::Display) -> Error {
     let program = program.display();
-    Error::user(Code::NoEtcd, format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
+    Error::user("no_etcd", format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
 }
 
 /// A run whose log is read from its standard error, wherever the operator has the member's log go.
@@ -91,5 +88,5 @@ pub async fn check_settings(etcd: Command) -> Result<()> {
 
 pub fn refusal(why: &str) -> Error {
     let advice = "check etcd's release and its ETCD_ variables; this member's data has been kept";
-    Error::user(Code::BadSettings, format!("etcd will not run as a catalog member: {why}; {advice}"))
+    Error::user("bad_settings", format!("etcd will not run as a catalog member: {why}; {advice}"))
 }

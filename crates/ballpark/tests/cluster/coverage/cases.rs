@@ -55,7 +55,6 @@ fn the_coverage_table() -> Result<()> {
     report.must_be_honest()
 }
 
-#[derive(Clone)]
 pub struct Case {
     pub title: String,
     /// What its EXPLAIN must say.
@@ -72,11 +71,6 @@ pub struct Case {
 }
 
 impl Case {
-    /// Whether it is of a join that the planner, left to itself, reads as joined columns wherever its key may be unique.
-    pub fn is_of_a_join_step(&self) -> bool {
-        ["cached", "narrowed by a join", "gathered"].contains(&self.shape.as_str())
-    }
-
     fn all() -> Vec<Self> {
         let case = |(heading, sql): (&str, &str)| {
             let (heading, option) = heading.split_once("; ").unwrap_or((heading, ""));
@@ -92,13 +86,7 @@ impl Case {
                 sql: sql.into(),
             }
         };
-        let with_twin = |case: Self| {
-            let title = format!("{}, with joined columns allowed", case.title);
-            let twin =
-                case.is_of_a_join_step().then(|| Self { title, shape: "join on".into(), ..case.clone() });
-            iter::once(case).chain(twin)
-        };
-        paragraphs(CASES).map(case).flat_map(with_twin).collect()
+        paragraphs(CASES).map(case).collect()
     }
 }
 

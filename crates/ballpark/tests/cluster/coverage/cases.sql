@@ -286,10 +286,16 @@ SELECT s.g, COUNT(*) AS count, SUM(l.credit) AS total FROM spiky s LEFT JOIN lis
 -- An extreme value in a lookup that no row joins: cached
 SELECT s.g, AVG(t.odd_fee) AS mean FROM spiky s JOIN tariffs t ON t.tariff = s.tariff WHERE s.tariff <> 77 GROUP BY s.g
 
+-- Sought lookup with one huge fee: sought
+SELECT AVG(a.odd_fee) AS mean FROM spiky s JOIN accounts a ON a.tariff = s.tariff % 5000
+
+-- Sought lookup with one key of 300 rows: sought
+SELECT s.g, COUNT(*) AS count, SUM(a.fee) AS total FROM spiky s JOIN accounts a ON a.tariff = s.busy_tariff GROUP BY s.g
+
 -- Rows at the very end of a range that alone have 9 partners: cached
 SELECT f.g, AVG(f.amount * d.factor) AS mean FROM favoured f JOIN discounts d ON d.tariff = f.tariff WHERE f.g IS NOT NULL GROUP BY f.g
 
--- Rows at the very end of a range that alone have 9 partners, which are partitioned: partitioned
+-- Rows at the very end of a range that alone have 9 partners, which are sought: sought
 SELECT f.g, AVG(f.amount * r.factor) AS mean FROM favoured f JOIN rebates r ON r.account = f.account WHERE f.g IS NOT NULL GROUP BY f.g
 
 -- Gathered lookup: gathered
@@ -338,12 +344,6 @@ SELECT t.g % 4 AS kind, COUNT(*) AS count, SUM(b.cost) AS total FROM trips t LEF
 
 -- Shuffled join, outliers in short shard keys that share a join key with few partners: shuffled; cluster --partitions 1
 SELECT SUM(c.amount) AS total FROM convoys c JOIN bids b ON CASE WHEN b.id < 8 THEN -1 ELSE b.parcel END = c.parcel
-
--- Shuffled join, right outliers that share a key with few partners, with no search: shuffled
-SELECT SUM(c.cost) AS total FROM trips t JOIN charters c ON c.depot = CASE WHEN t.id < 4 THEN -2 ELSE t.lane END
-
--- Shuffled join, a right side that is read by keys and has a heavy tail, with no search: shuffled
-SELECT c.kind, COUNT(*) AS count, AVG(c.claim) AS "Pareto mean", SUM(t.amount * c.claim) AS total FROM trips t JOIN charters c ON c.parcel = t.depot GROUP BY c.kind
 
 -- Shuffled join, extremes that only an expression makes: shuffled
 SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,
@@ -509,12 +509,6 @@ SELECT g, COUNT(*) AS count, SUM(claim) AS total FROM ledger WHERE claim > (SELE
 -- Rows above their own group's mean; keys 1
 SELECT g, COUNT(*) AS count, AVG(price) AS mean FROM ledger a WHERE price > (SELECT AVG(price) FROM ledger b WHERE b.alike = a.alike) GROUP BY g
 
--- A quotient whose outliers are none of its columns': quotients
-SELECT g, AVG(cost / miles) AS mean, STDDEV_SAMP(cost / miles) AS spread, SUM(cost / miles) / SUM(fee) AS ratio FROM hauls GROUP BY g
-
--- The mean alone of such a quotient: quotients
-SELECT g, AVG(cost / miles) AS mean FROM hauls GROUP BY g
-
 -- Correlations and regressions
 SELECT g, CORR(follower, bell) AS correlation, CORR(noise, bell) AS "of none", COVAR_POP(claim, bell) AS "Pareto covariance", REGR_SLOPE(follower, bell) AS slope,
   REGR_INTERCEPT(follower, bell) AS intercept FROM ledger GROUP BY g
@@ -529,9 +523,6 @@ SELECT SUM(CASE WHEN cover IS NULL THEN paid ELSE 0 END) AS uncovered, AVG(exces
 -- A projection that follows a trickle of unalike loads: from projection
 SELECT SUM(premium) AS total, AVG(premium + excess) AS mean, COUNT(*) AS count FROM renewals r JOIN policies p ON p.id = r.policy
 
--- A dealt table, each of whose groups lies in one partition: dealt at random
-SELECT route, SUM(fare) AS total, AVG(fare - excess) AS margin, COUNT(*) AS count FROM crossings t JOIN policies p ON p.id = t.policy GROUP BY route
-
 -- Paced, and usable after a small first round; paced
 SELECT AVG(amount) AS mean, SUM(amount) AS total FROM plenty
 
@@ -540,9 +531,3 @@ SELECT SUM(CASE WHEN g > 32 THEN amount ELSE 0 END) AS total FROM plenty
 
 -- Paced, with many groups; paced
 SELECT g, AVG(amount) AS mean FROM plenty GROUP BY g
-
--- Paced, with thousands of groups; paced
-SELECT lane, AVG(amount) AS mean, COUNT(*) AS n FROM plenty GROUP BY lane
-
--- Paced, with large keys; paced
-SELECT g, AVG(amount) AS mean, SUM(amount) AS total FROM bulky GROUP BY g

@@ -245,11 +245,6 @@ SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp
   IF(i % 1000 = 1, -1, pick(i, 14, 300000)) AS depot
 FROM range(310000) r(i)
 
--- charters --shard-key id
-SELECT -1 - i AS id, IF(i < 150, -2, pick(i, 21, 1000)) AS depot, IF(i < 150, 2000, 1) * (1 + uniform(i, 22)) AS cost,
-  pick(i, 23, 100000) AS parcel, pareto(i, 24, 1.5) AS claim, IF(i % 3 = 0, 'spot', 'contract') AS kind
-FROM range(200000) r(i)
-
 -- convoys --shard-key id
 SELECT IF(i < 200, -1 - i, i // 16) AS id, IF(i < 200, -1, pick(i, 1, 30000000)) AS parcel, IF(i < 200, 1024, 1) * (1 + uniform(i, 2)) AS amount
 FROM range(1200000) r(i)
@@ -313,18 +308,10 @@ SELECT 9000 * $load + i AS id, 1200 * $load + pick(id, 1, 1200) AS policy, paret
 FROM range(IF($load % 2 = 0, 8192, 32)) r(i);
 CREATE PROJECTION renewed AS SELECT r.premium, p.g, p.excess FROM renewals r LEFT JOIN policies p ON p.id = r.policy
 
--- crossings --shard-key route
-SELECT zipf(i // 9, 0, 40) AS route, pick(i // 9, 1, 55000) AS policy, route * exp(normal(i // 9, 2)) AS fare FROM range(400000) r(i);
-CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM crossings
-
 -- plenty --shard-key k
-SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g, zipf(i // 3, 6, 5000) AS lane,
+SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g,
   IF(uniform(i, 3) < 0.00001, 50000, round(40 * pareto(i // 3, 4, 3) + 20 * uniform(i, 5)))::INTEGER AS amount
 FROM range(20000000) r(i)
-
--- bulky --shard-key depot
-SELECT zipf(i, 0, 300) AS depot, zipf(i, 1, 8) AS g, round(depot % 7 + i / 2e6 + 10 * pareto(i, 2, 2.5))::INTEGER AS amount
-FROM range(10000000) r(i)
 
 -- ledger --shard-key id --time-column day
 SELECT i AS id, zipf(i, 0, 40) AS g, DATE '2025-01-01' + pick(i, 1, 730) AS day, pick(i, 2, 400) AS alike, zipf(i, 3, 50000) AS customer,
@@ -336,8 +323,3 @@ FROM range(400000) r(i)
 -- baskets --shard-key id
 SELECT id, zipf(id, 1, 40) AS g, exp(normal(i, 2) / 2 + normal(id, 3) / 2) AS amount
 FROM (SELECT i, IF(uniform(i, 0) < 0.05, zipf(i, 4, 200), pick(i, 5, 120000)) AS id FROM range(400000) r(i))
-
--- hauls --shard-key id
-SELECT i AS id, zipf(i, 0, 40) AS g, 50 + pick(i, 1, 3000) AS miles, pareto(i, 5, 1.5) AS fee,
-  miles * exp(1 + normal(i, 2) / 8) * IF(uniform(i, 3) < IF(g = 15, 0.01, 0.0002) AND miles < 500, 3 + pick(i, 4, 20), 1) AS cost
-FROM range(300000) r(i)

@@ -19,8 +19,8 @@ const FINE_ROUNDS: u32 = 128;
 const MAX_ROWS: usize = 40;
 const USABLE: f64 = 0.01;
 const AT_ONCE: usize = 8;
-/// What tables as small as these would get in place of a shuffle.
-const PREFERRED: [&str; 2] = ["cached_lookups", "gathered_lookups"];
+/// What tables as small as these would get in place of a shuffle, and of a sought lookup.
+const PREFERRED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
 
 pub struct Trial {
     client: Client,
@@ -37,12 +37,9 @@ impl Trial {
     pub fn new(harness: &Harness, case: &Case) -> Result<Self> {
         let Case { title, shape, focus, sql, .. } = case;
         let without = match shape.as_str() {
-            "shuffled" if title.ends_with("with no search") => {
-                &[PREFERRED[0], PREFERRED[1], "outlier_search"]
-            }
-            "shuffled" => &PREFERRED[..],
+            "shuffled" => &PREFERRED[..2],
+            "sought" => &PREFERRED[..],
             "partitioned" => &OTHER_SHAPES[..],
-            _ if case.is_of_a_join_step() => &["joined_columns"],
             _ => &[],
         };
         let question = match case.keys {

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Catalog, Change, Snapshot, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_transport::Request;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -120,7 +120,7 @@ impl Fleet for Simulated<'_> {
     }
 
     async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
-        let unknown = Err(Error::transient(Code::OutcomeUnknown, "no reply"));
+        let unknown = Err(Error::transient("outcome_unknown", "no reply"));
         let outcome = match self.travel().await {
             Fate::Answered => self.world.lock().commit(&self.catalog, change),
             Fate::ReplyLost => self.world.lock().commit(&self.catalog, change).and(unknown),

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use ballpark_catalog::{Change, Definition};
-use ballpark_error::{Code, Result};
+use ballpark_error::Result;
 use ballpark_storage::PartitionId;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -276,13 +276,8 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
 
 async fn lead(world: &Mutex<World>) {
     let (fleet, uncommitted) = (Simulated::new(world), Uncommitted::default());
-    let options = UpkeepOptions {
-        away_after: Duration::from_secs(3),
-        bytes_per_second: 2 << 20,
-        partition_rows: None,
-        purge_after: Duration::MAX,
-        purge_percent: 100,
-    };
+    let options =
+        UpkeepOptions { away_after: Duration::from_secs(3), bytes_per_second: 2 << 20, partition_rows: None };
     let steward = Steward::new(&fleet, &uncommitted, options);
     let repair = async || {
         fleet.latest().await?;
@@ -304,7 +299,7 @@ async fn lead(world: &Mutex<World>) {
 async fn for_ever(fleet: &Simulated<'_>, duty: impl AsyncFn() -> Result<()>) {
     loop {
         if let Err(error) = duty().await {
-            assert!(error.is_transient() || error.code == Code::UnknownWorker, "{error}");
+            assert!(error.is_transient() || error.code == "unknown_worker", "{error}");
         }
         fleet.sleep(Duration::from_secs(1)).await;
     }

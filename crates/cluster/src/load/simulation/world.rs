@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use ballpark_catalog::{Catalog, Change, Holder, Log, Snapshot, Tail, Worker};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_storage::{SegmentId, SegmentInfo};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -60,7 +60,7 @@ impl Machine {
 
     fn write(&mut self, id: SegmentId) -> Result<()> {
         if self.is_full {
-            return Err(Error::transient(Code::DiskFull, "the disk is full"));
+            return Err(Error::transient("disk_full", "the disk is full"));
         }
         self.files.insert(id);
         self.destroyed.remove(&id);
@@ -109,7 +109,6 @@ impl World {
             address: name.clone(),
             name: name.clone(),
             host,
-            zone: None,
             disk: "first".into(),
             joined: 0,
             retiring: false,
@@ -144,7 +143,7 @@ impl World {
     /// A segment that exists only to be the source of a build, as a share of a spool does.
     pub fn spool(&mut self, lots: Vec<Lot>) -> Source {
         let id = self.name_segment(lots);
-        Source::Segments(vec![Located { id, holders: vec!["spool".into()] }.into()])
+        Source::Segments(vec![Located { id, holders: vec!["spool".into()] }])
     }
 
     fn name_segment(&mut self, lots: Vec<Lot>) -> SegmentId {
@@ -164,17 +163,15 @@ impl World {
         if has(by) || holders.iter().any(|holder| has(holder)) {
             return Ok(());
         }
-        Err(Error::transient(Code::NoCopy, "no holder has it"))
+        Err(Error::transient("no_copy", "no holder has it"))
     }
 
     pub fn build(&mut self, name: &str, build: &Build) -> Result<Built> {
         let holder = self.reach(name)?.worker.holder();
         let Source::Segments(segments) = &build.source else { unreachable!("see `spool`") };
-        segments
-            .iter()
-            .try_for_each(|it| self.fetch(name, &Located { id: it.id(), holders: it.holders.clone() }))?;
+        segments.iter().try_for_each(|located| self.fetch(name, located))?;
         let partition = build.layout.partition_id();
-        let lots = segments.iter().flat_map(|located| &self.lots[&located.id()]);
+        let lots = segments.iter().flat_map(|located| &self.lots[&located.id]);
         let lots: Vec<_> = lots
             .filter(|lot| partition.is_none_or(|it| it.among(PARTITIONS).contains(&lot.partition)))
             .copied()
@@ -185,13 +182,7 @@ impl World {
         self.machine(name).write(id)?;
         Ok(Built {
             apart: Vec::new(),
-            segments: vec![SegmentInfo {
-                id,
-                partition,
-                stored_rows: rows,
-                bytes: rows,
-                columns: Default::default(),
-            }],
+            segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Default::default() }],
             holder,
         })
     }
@@ -278,7 +269,7 @@ impl World {
 }
 
 pub fn lost() -> Error {
-    Error::transient(Code::Unreachable, "no reply")
+    Error::transient("unreachable", "no reply")
 }
 
 pub fn at_once<T>(future: impl Future<Output = T>) -> T {

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_execute::partitioned::{Owners, Partners, Probe};
 use ballpark_execute::{Prepared, Program};
 use ballpark_scheduler::pool::Priority;
@@ -28,8 +28,6 @@ use crate::task::{Effort, Job, Layout, Output, Stage, Supplies, Task, size};
 
 /// After so many owners have failed at a range, the task fails, and its coordinator looks for news of the holders.
 const ATTEMPTS: usize = 3;
-/// With more holders than this, the synopsis of a table's outliers goes through relays.
-const MOST_ASKERS: usize = 32;
 const CHECK_LEASE_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Client {
@@ -67,8 +65,8 @@ impl Client {
 
     /// Has every range indexed, unless this worker remembers their synopses. The lookups before it are ready.
     pub async fn prepare(&self, program: &Arc<Program>, lookup: usize) -> Result<()> {
-        let (worker_plan, tasks) = (&self.stage.worker_plan, &self.node.tasks);
-        let (of, is_reusable) = (&worker_plan.lookups[lookup], worker_plan.is_reusable(lookup));
+        let (recipe, tasks) = (&self.stage.recipe, &self.node.tasks);
+        let (of, is_reusable) = (&recipe.lookups[lookup], recipe.is_reusable(lookup));
         let mut identity = program.identity_of(lookup, &|input| self.layout.looked_up(input))?;
         if !is_reusable {
             identity = xxh3_128(&[identity.to_le_bytes(), self.stage.run.into_bytes()].concat());
@@ -82,14 +80,13 @@ impl Client {
         if program.has_lookup(lookup) {
             return Ok(());
         }
-        let ranges = (0..of.ranges(worker_plan.partitions)).collect_vec();
-        let mut asked = self.owners(lookup);
-        let is_relayed = of.is_of_outliers && asked.len() > MOST_ASKERS;
-        if is_relayed {
-            asked = relays(&asked, &self.node.address);
-        }
-        let synopses =
-            self.synopses(&asked, Range { lookup, identity, number: 0, is_relayed }, &ranges).await?;
+        let ranges = (0..of.ranges(recipe.partitions)).collect_vec();
+        let synopses = self
+            .at_owners(lookup, &ranges, |owner, ranges| {
+                let range = |at: usize| Range { lookup, identity, number: at as u32 };
+                try_join_all(ranges.iter().map(|&at| self.index(owner.clone(), range(at)))).boxed()
+            })
+            .await?;
         let merger = program.clone();
         let merge = move || merger.prepare_partitioned(lookup, identity, &synopses);
         let prepared: Arc<Prepared> = tasks.builders(lookup).run(Priority::FIRST, merge).await?;
@@ -100,30 +97,16 @@ impl Client {
         Ok(())
     }
 
-    /// For a relay.
-    pub(super) async fn synopsis_from_owner(self, range: Range) -> Result<Bytes> {
-        let (owners, range) = (self.owners(range.lookup), Range { is_relayed: false, ..range });
-        Ok(self.synopses(&owners, range, &[range.number]).await?.remove(0))
-    }
-
-    async fn synopses(&self, owners: &[Address], like: Range, ranges: &[u32]) -> Result<Vec<Bytes>> {
-        self.at_owners(owners, ranges, |owner, places| {
-            let range = |at: usize| Range { number: ranges[at], ..like };
-            try_join_all(places.iter().map(|&at| self.index(owner.clone(), range(at)))).boxed()
-        })
-        .await
-    }
-
     /// One result for each of `ranges`. `ask` is given an owner, and the places in `ranges` of those that it owns.
     async fn at_owners<'a, T>(
         &'a self,
-        owners: &[Address],
+        lookup: usize,
         ranges: &[u32],
         ask: impl Fn(Address, &[usize]) -> BoxFuture<'a, Result<Vec<T>>>,
     ) -> Result<Vec<T>> {
-        let mut failed = Vec::new();
+        let (owners, mut failed) = (self.owners(lookup), Vec::new());
         let mut results: Vec<Option<T>> = ranges.iter().map(|_| None).collect();
-        let mut error = Error::transient(Code::Unreachable, "no worker that could index a lookup answers");
+        let mut error = Error::transient("unreachable", "no worker that could index a lookup answers");
         for _ in 0..ATTEMPTS {
             let is_well = |owner: &&Address| !failed.contains(*owner) && !self.node.peers.is_silent(owner);
             let owner_of = |at: &usize| {
@@ -152,14 +135,14 @@ impl Client {
     /// Each table begins with another, so that no worker owns the first range of all. One with no segments to read
     /// has no holders, and each worker then indexes its nothing for itself.
     fn owners(&self, lookup: usize) -> Vec<Address> {
-        let input = self.stage.worker_plan.lookups[lookup].rows.driver();
+        let input = self.stage.recipe.lookups[lookup].rows.driver();
         let holders = self.layout.lots_of(input).flat_map(|lot| &lot.holders).unique().sorted();
         let mut owners = holders.map(|holder| Address::from(holder.as_str())).collect_vec();
         if owners.is_empty() {
             owners.push(self.node.address.as_str().into());
         }
         let first =
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.stage.worker_plan.inputs[input].table);
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.stage.recipe.inputs[input].table);
         let first = first as usize % owners.len();
         owners.rotate_left(first);
         owners
@@ -192,14 +175,14 @@ impl Client {
                     return Ok(partners);
                 }
                 Answer::Lacks { ranges } => {
-                    let range = |number| Range { lookup, identity: ask.identity, number, is_relayed: false };
+                    let range = |number| Range { lookup, identity: ask.identity, number };
                     try_join_all(ranges.into_iter().map(|number| self.index(owner.clone(), range(number))))
                         .await?;
                 }
             }
         }
         Err(Error::transient(
-            Code::Overloaded,
+            "overloaded",
             format!("the worker at {owner} has no room for this query's indexes"),
         ))
     }
@@ -214,22 +197,13 @@ impl Client {
     }
 }
 
-/// About as many as each has askers, in the order in which this asker tries them. The first owner is not among them.
-fn relays(owners: &[Address], asker: &str) -> Vec<Address> {
-    let mut relays = owners[1..].iter().rev().step_by(owners.len().isqrt()).cloned().collect_vec();
-    let first = xxh3_128(asker.as_bytes()) as usize % relays.len();
-    relays.rotate_left(first);
-    relays
-}
-
 impl Owners for Client {
     fn ask(&self, lookup: usize, identity: u128, probes: Vec<Probe>) -> Result<Vec<Partners>> {
         if probes.is_empty() {
             return Ok(Vec::new());
         }
         let ranges = probes.iter().map(|probe| probe.range).collect_vec();
-        let owners = self.owners(lookup);
-        let answers = self.at_owners(&owners, &ranges, |owner, places| {
+        let answers = self.at_owners(lookup, &ranges, |owner, places| {
             let probes = places.iter().map(|&at| probes[at].clone()).collect();
             self.probe(owner, lookup, Ask { identity, priority: self.stage.priority, probes }).boxed()
         });

@@ -9,11 +9,8 @@
 //! the answer for a while. So a lost owner costs its successor one range, and a lost holder costs another holder one
 //! partition. The work lasts only as long as some task waits for it, and so ends with that task's lease.
 //!
-//! A lookup of outliers has one range, and every worker needs its synopsis anew after each change to its table. So in a
-//! large cluster they ask one of a few *relays*, and only those ask the owner.
-//!
 //! A task keeps its thread while it waits. No wait can be circular, since probes are answered on threads of their
-//! own, and so is each of a worker plan's lookups built, which can wait only for the lookups before it.
+//! own, and so is each of a recipe's lookups built, which can wait only for the lookups before it.
 
 mod client;
 mod owner;
@@ -25,7 +22,7 @@ use ballpark_transport::Request;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::client::Client;
-pub(super) use self::owner::{Ranges, answer, index, relay};
+pub(super) use self::owner::{Ranges, answer, index};
 use super::Effort;
 
 /// One range of a lookup.
@@ -35,8 +32,6 @@ pub struct Range {
     /// Of the whole index, in every query that can use it.
     identity: u128,
     number: u32,
-    /// The worker that is asked is only to get the synopsis from the owner, and pass it on.
-    pub is_relayed: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_execute::partitioned::RangeIndex;
 use ballpark_execute::{Program, Segments, Stop};
 use ballpark_plan::Source;
@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::single_flight::SingleFlight;
-use super::{Answer, Ask, Client, Range};
+use super::{Answer, Ask, Range};
 use crate::WorkerNode;
 use crate::task::worker::thread_time;
-use crate::task::{Done, Effort, Fanout, Job, Layout, Output, Progress, Stage, StageAccumulator, Supplies};
+use crate::task::{Done, Effort, Fanout, Harvest, Job, Layout, Output, Progress, Stage, Supplies};
 
 /// How long an unused index is kept, if other queries can use it; and anything else.
 const KEEP_REUSABLE: Duration = Duration::from_secs(3600);
@@ -42,9 +42,6 @@ pub struct Ranges {
     indexes: Cache<Key, Kept>,
     building: SingleFlight<Key, Result<Built>>,
     splits: Cache<Key, (Split, usize)>,
-    /// The synopses that this worker passes on.
-    relayed: Cache<Key, Bytes>,
-    relaying: SingleFlight<Key, Result<Bytes>>,
 }
 
 #[derive(Clone)]
@@ -87,8 +84,6 @@ impl Ranges {
                 .build(),
             splits: splits.weigher(move |_, it: &(Split, usize)| kib(it.1)).time_to_idle(KEEP).build(),
             building: SingleFlight::default(),
-            relayed: Cache::builder().time_to_live(KEEP).build(),
-            relaying: SingleFlight::default(),
             pool,
             limit,
         }
@@ -103,7 +98,6 @@ impl Ranges {
     pub fn tidy(&self) {
         self.indexes.run_pending_tasks();
         self.splits.run_pending_tasks();
-        self.relayed.run_pending_tasks();
     }
 
     /// One range's piece of each partition. All owners ask at about the same time, and a partition is read once for
@@ -169,17 +163,6 @@ pub async fn index(
     Ok(Done::alone(Output::Pieces(vec![synopsis]), effort, node.tasks.pool.threads()))
 }
 
-/// Answers with a range's synopsis, which it gets from the owner once for all who ask.
-pub async fn relay(node: &WorkerNode, client: Client, range: Range) -> Result<Done> {
-    let (ranges, key) = (&node.tasks.ranges, (range.identity, range.number));
-    let synopsis = match ranges.relayed.get(&key) {
-        Some(synopsis) => synopsis,
-        None => ranges.relaying.join(key, client.synopsis_from_owner(range)).await?,
-    };
-    ranges.relayed.insert(key, synopsis.clone());
-    Ok(Done::alone(Output::Pieces(vec![synopsis]), Effort::default(), node.tasks.pool.threads()))
-}
-
 /// It does not wait out an outage, since it cannot learn of new holders.
 async fn build(
     node: Arc<WorkerNode>,
@@ -187,36 +170,35 @@ async fn build(
     (stage, layout): (Stage, Layout),
     range: Range,
 ) -> Result<Built> {
-    let (tasks, worker_plan, priority) = (&node.tasks, stage.worker_plan.clone(), stage.priority);
-    let count = worker_plan.lookups[range.lookup].ranges(worker_plan.partitions) as usize;
-    let layout = layout.of_side(&stage.job.inputs(&worker_plan), worker_plan.partitions);
+    let (tasks, recipe, priority) = (&node.tasks, stage.recipe.clone(), stage.priority);
+    let count = recipe.lookups[range.lookup].ranges(recipe.partitions) as usize;
+    let layout = layout.of_side(&stage.job.inputs(&recipe), recipe.partitions);
     // A holder's first task does the reading for all ranges, and the others wait for it.
     let stage = Arc::new(Stage { cost_per_row: COST_PER_ROW / (count as f64).sqrt(), ..stage });
-    let accumulator = StageAccumulator::new(&tasks.dispatcher, &worker_plan)?;
+    let harvest = Harvest::new(&tasks.dispatcher, &recipe)?;
     let share = count.div_ceil(layout.workers().count().max(1));
     let mut fanout = Fanout::new(&tasks.dispatcher, &supplies, stage, layout);
-    while let Some(progress) = fanout.next(&accumulator).await? {
+    while let Some(progress) = fanout.next(&harvest).await? {
         if matches!(progress, Progress::Unreachable(partitions) if !partitions.is_empty()) {
-            return Err(Error::transient(Code::Unreachable, "no holder of a part of a lookup answers"));
+            return Err(Error::transient("unreachable", "no holder of a part of a lookup answers"));
         }
     }
 
-    let (pieces, dropped) = (accumulator.take_pieces(), CancellationToken::new());
+    let (pieces, dropped) = (harvest.take_pieces(), CancellationToken::new());
     let _wanted = dropped.clone().drop_guard();
     let stop = move || match dropped.is_cancelled() {
-        true => Err(Error::transient(Code::Cancelled, "no task waits for this index")),
+        true => Err(Error::transient("cancelled", "no task waits for this index")),
         false => Ok(()),
     };
     let work = move || program.index_range(range.lookup, &pieces, &stop);
     let index = Arc::new(tasks.builders(range.lookup).run(priority, work).await?);
     // Otherwise the query's indexes would evict each other, and be built again for every probe.
-    let lookups =
-        worker_plan.lookups.iter().filter(|it| it.source == Source::Partitioned && !it.is_of_outliers);
+    let lookups = recipe.lookups.iter().filter(|it| it.source == Source::Partitioned && !it.is_of_outliers);
     if index.bytes() * share * lookups.count() > tasks.ranges.limit {
         let advice = "filter it more, add workers, or shard both tables by the join key";
-        return Err(Error::user(Code::TooLarge, format!("a side of a join is too large to index; {advice}")));
+        return Err(Error::user("too_large", format!("a side of a join is too large to index; {advice}")));
     }
-    let lasts = if worker_plan.is_reusable(range.lookup) { KEEP_REUSABLE } else { KEEP };
+    let lasts = if recipe.is_reusable(range.lookup) { KEEP_REUSABLE } else { KEEP };
     tasks.ranges.indexes.insert((range.identity, range.number), Kept { index: index.clone(), lasts });
-    Ok((index.synopsis.clone(), Arc::new(accumulator.effort().bytes_moved.into())))
+    Ok((index.synopsis.clone(), Arc::new(harvest.effort().bytes_moved.into())))
 }

@@ -14,7 +14,7 @@ use std::io::{BufReader, Read};
 
 use apache_avro::types::Value as Avro;
 use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use flate2::read::MultiGzDecoder;
 use serde_json::Value;
 
@@ -220,5 +220,5 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 }
 
 fn unsupported(what: &str) -> Error {
-    Error::user(Code::Unsupported, format!("this Iceberg table cannot be loaded, since it {what}"))
+    Error::user("unsupported", format!("this Iceberg table cannot be loaded, since it {what}"))
 }

@@ -9,10 +9,11 @@ mod records;
 mod totals;
 
 use arrow::array::RecordBatch;
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 
 pub use self::records::{RecordReader, Records};
 use super::values;
+use crate::UNFORESEEN;
 use crate::reading::Assembly;
 
 /// `bound` has, for each field, the column that it fills.
@@ -31,5 +32,5 @@ pub fn parse(records: &Records, bound: &[Option<usize>], assembly: &Assembly) ->
 
 pub fn empty_rows_error() -> Error {
     let advice = "give --empty-rows skip if they are a sheet's empty rows, or --empty-rows keep if they are rows of NULLs";
-    Error::user(Code::UnforeseenValue, format!("it has rows with nothing but delimiters; {advice}"))
+    Error::user(UNFORESEEN, format!("it has rows with nothing but delimiters; {advice}"))
 }

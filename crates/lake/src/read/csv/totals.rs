@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::records::{Records, Rows};
+use super::records::Rows;
 use crate::options::DecimalMark;
-use crate::read::notation::{Amount, may_group_thousands};
+use crate::read::notation::Amount;
 
 const STATISTICS: [&str; 9] =
     ["average", "avg", "mean", "median", "min", "minimum", "max", "maximum", "count"];
@@ -39,8 +39,6 @@ const WORDS: [&str; 22] = [
 /// A label is sought among so many of the first fields of a row.
 const LABEL_FIELDS: usize = 4;
 const NEAREST_TERMS: usize = 200;
-/// The relative error of a sum of floats.
-const EXACT: f64 = 1e-9;
 const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
 
 /// By [`pair`] of bytes: whether one of the words starts so, and whether one ends so.
@@ -115,35 +113,33 @@ pub fn count_statistics(rows: Rows) -> usize {
     (0..rows.len()).rev().take(STATISTICS.len()).take_while(is_statistic).count()
 }
 
-/// Whether the last of the rows has the sums of the others, and of the `earlier` ones that are no longer at hand.
-pub fn last_adds_up(rows: Rows, earlier: &Sums) -> bool {
-    let adds_up = |beyond| adds_up(rows, rows.len() - 1, 0..rows.len() - 1, beyond);
-    // A row that stands out may also be the subtotal of a group that began among the earlier ones.
-    rows.len() > 0 && adds_up(Some(earlier)) || rows.len() > 1 && earlier.rows > 0 && adds_up(None)
+/// Whether the last of the rows has the sums of the others. `are_all` is false if earlier rows are no longer at hand.
+pub fn last_adds_up(rows: Rows, are_all: bool) -> bool {
+    rows.len() > 1 && adds_up(rows, rows.len() - 1, 0..rows.len() - 1, are_all)
 }
 
 /// Whether the first row of a file has the sums of the others. `are_all` is false if later rows are yet to be read.
 pub fn first_adds_up(rows: Rows, are_all: bool) -> bool {
-    rows.len() > 1 && adds_up(rows, 0, 1..rows.len(), are_all.then_some(&Sums::default()))
+    rows.len() > 1 && adds_up(rows, 0, 1..rows.len(), are_all)
 }
 
-/// `beyond` has the sums of the rows that are not at hand, if those are known.
-fn adds_up(rows: Rows, row: usize, others: Range<usize>, beyond: Option<&Sums>) -> bool {
-    let (are_all, other_rows) = (beyond.is_some(), others.len() + beyond.map_or(0, |it| it.rows));
+fn adds_up(rows: Rows, row: usize, others: Range<usize>, are_all: bool) -> bool {
     let cell = |field| rows.cell(row, field);
     let is_label = |field| beside_total_word(cell(field).as_bytes()).is_some();
     let has_label = (0..rows.fields).any(is_label);
     let lacks_key = cell(0).is_empty() && others.clone().all(|row| !rows.cell(row, 0).is_empty());
-    let stands_out = has_label || lacks_key || (are_all || row > 0) && means_all(cell(0));
+    // pandas calls the margins of a pivot table All.
+    let means_all = matches!(cell(0).split(' ').next(), Some("All" | "Overall"));
+    let stands_out = has_label || lacks_key || are_all && means_all;
     // A sheet sums its amounts before it rounds them for display.
-    let tolerance = if has_label { 0.005 } else { EXACT };
+    let tolerance = if has_label { 0.005 } else { 1e-9 };
     MARKS.into_iter().any(|mark| {
         if !stands_out && (!are_all || crate::survey::is_number_or_date(cell(0))) {
             return false;
         }
         let totals =
             (0..rows.fields).filter_map(|field| Some((field, amount(cell(field), mark)?))).collect_vec();
-        if others.len() == 1 && other_rows == 1 {
+        if others.len() == 1 {
             let repeats =
                 |&(field, total): &(usize, f64)| amount(rows.cell(others.start, field), mark) == Some(total);
             let has_own_text = |&field: &usize| {
@@ -163,8 +159,7 @@ fn adds_up(rows: Rows, row: usize, others: Range<usize>, beyond: Option<&Sums>) 
             {
                 return None;
             }
-            let start = beyond.map_or((0, 0.0), |sums| sums.of_field(field, mark));
-            let (count, sum) = terms.fold(start, |(count, sum), term| (count + 1, sum + term));
+            let (count, sum) = terms.fold((0, 0.0), |(count, sum), term| (count + 1, sum + term));
             let fits = if are_all { (total / sum - 1.0).abs() < tolerance } else { total / sum >= 1.0 };
             let is_off_by_cents = stands_out
                 && count <= NEAREST_TERMS
@@ -177,134 +172,10 @@ fn adds_up(rows: Rows, row: usize, others: Range<usize>, beyond: Option<&Sums>) 
             false => totals.iter().map(terms).sum::<Option<usize>>().is_some_and(|terms| {
                 // So do round ones in a list that is sorted from the largest, as 500, 300, 150 and 50 do.
                 let is_unlikely = |total: f64| total.abs() > 100.0 && (row > 0 || total % 5.0 != 0.0);
-                other_rows >= 3 && (terms >= 6 || totals.iter().any(|(_, total)| is_unlikely(*total)))
+                others.len() >= 3 && (terms >= 6 || totals.iter().any(|(_, total)| is_unlikely(*total)))
             }),
         }
     })
-}
-
-/// The sums of the amounts in the batches that have been given out, for the file's last row to be compared with.
-#[derive(Default)]
-pub struct Sums {
-    rows: usize,
-    /// For each field and each of [`MARKS`], the number of its amounts other than zero, and their sum.
-    fields: Vec<[(usize, f64); 2]>,
-}
-
-impl Sums {
-    pub fn add(&mut self, records: &Records, fields: usize) {
-        self.rows += records.len();
-        self.fields.resize(fields, Default::default());
-        for (field, sums) in self.fields.iter_mut().enumerate() {
-            // Reading an amount in any notation is slow. It is given up for the batch where it finds none, as among dates or codes.
-            let mut tries_left = [NEAREST_TERMS; 2];
-            for cell in records.column(field).flatten() {
-                let terms = plain_amounts(cell).unwrap_or_else(|| {
-                    [0, 1].map(|at| {
-                        if tries_left[at] == 0 || !cell.contains(char::is_numeric) {
-                            return None;
-                        }
-                        let term = amount(cell, MARKS[at]);
-                        tries_left[at] = if term.is_some() { usize::MAX } else { tries_left[at] - 1 };
-                        term
-                    })
-                });
-                for ((count, sum), term) in sums.iter_mut().zip(terms.map(Option::unwrap_or_default)) {
-                    *count += usize::from(term != 0.0);
-                    *sum += term;
-                }
-            }
-        }
-    }
-
-    fn of_field(&self, field: usize, mark: DecimalMark) -> (usize, f64) {
-        self.fields.get(field).map_or((0, 0.0), |sums| sums[usize::from(mark != MARKS[0])])
-    }
-}
-
-/// A number such as `-12.5`, as each of [`MARKS`] reads it.
-fn plain_amounts(cell: &str) -> Option<[Option<f64>; 2]> {
-    let number = cell.parse::<f64>().ok().filter(|it| it.is_finite())?;
-    let with_comma = match cell.as_bytes().contains(&b'.') {
-        true => may_group_thousands(cell).then(|| (number * 1000.0).round()),
-        false => Some(number),
-    };
-    Some([Some(number), with_comma])
-}
-
-/// The first row of a file of many batches, for as long as it may have the sums of all the others.
-///
-/// Following a column takes parsing it on the thread that cuts the rows. An ordinary first row is ruled out within a few hundred.
-#[derive(Default)]
-pub struct FirstRow {
-    /// If so, one sum is enough. Otherwise each of its amounts must be one.
-    means_all: bool,
-    /// Its amounts as each decimal separator reads them.
-    readings: Vec<(DecimalMark, Vec<RunningSum>)>,
-}
-
-#[derive(Default)]
-struct RunningSum {
-    field: usize,
-    total: f64,
-    sum: f64,
-    terms: usize,
-    /// How many of those are at least as far from zero as the total.
-    large_terms: usize,
-    has_other_sign: bool,
-}
-
-impl FirstRow {
-    /// `rows` begin with it.
-    pub fn of(rows: Rows) -> Self {
-        if crate::survey::is_number_or_date(rows.cell(0, 0)) {
-            return Self::default();
-        }
-        let sums = |mark| {
-            let sum = |field| {
-                Some(RunningSum { field, total: amount(rows.cell(0, field), mark)?, ..RunningSum::default() })
-            };
-            (mark, (0..rows.fields).filter_map(sum).collect())
-        };
-        Self { means_all: means_all(rows.cell(0, 0)), readings: MARKS.map(sums).into() }
-    }
-
-    pub fn add(&mut self, rows: Rows, range: Range<usize>) {
-        self.readings.retain_mut(|(mark, sums)| {
-            let all = sums.len();
-            sums.retain_mut(|sum| {
-                range
-                    .clone()
-                    .all(|row| amount(rows.cell(row, sum.field), *mark).is_none_or(|term| sum.add(term)))
-            });
-            !sums.is_empty() && (self.means_all || sums.len() == all)
-        });
-    }
-
-    /// Once all the other rows have been added.
-    pub fn adds_up(&self) -> bool {
-        let fits = |it: &RunningSum| it.terms >= 6 && (it.total / it.sum - 1.0).abs() < EXACT;
-        self.readings
-            .iter()
-            .any(|(_, sums)| if self.means_all { sums.iter().any(fits) } else { sums.iter().all(fits) })
-    }
-}
-
-impl RunningSum {
-    /// Returns whether the terms may yet come to the total.
-    fn add(&mut self, term: f64) -> bool {
-        self.sum += term;
-        self.terms += usize::from(term != 0.0);
-        self.large_terms += usize::from(term.abs() >= self.total.abs());
-        self.has_other_sign |= term * self.total < 0.0;
-        let is_exceeded = self.terms > NEAREST_TERMS && !self.has_other_sign && self.sum / self.total > 2.0;
-        !is_exceeded && self.large_terms <= NEAREST_TERMS
-    }
-}
-
-/// pandas calls the margins of a pivot table All.
-fn means_all(label: &str) -> bool {
-    matches!(label.split(' ').next(), Some("All" | "Overall"))
 }
 
 fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {

@@ -1,67 +1,53 @@
-//! ALTER TABLE, as the table's new definition. Its columns keep their ids, by which the catalog maps the old segments.
+//! ALTER TABLE. A segment knows its columns by their places, so renaming is free, and adding or dropping rewrites them all.
 
-use std::ops::ControlFlow;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
-use ballpark_catalog::{Alteration, Change, SchemaChange, Snapshot, Table};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{Change, Snapshot, Table};
+use ballpark_error::{Error, Result};
 use ballpark_sql::capitals::require_same_column;
 use ballpark_sql::normalize;
 use ballpark_sql::quoted;
 use ballpark_sql::shorthand::text_of;
-use ballpark_sql::views::{require_changeable, require_same_bindings};
-use ballpark_storage::{
-    ColumnDefault, LogicalType, added_column, convert, primary_key, stored_schema, with_column_id,
-};
+use ballpark_sql::views::require_same_bindings;
 use datafusion::sql::sqlparser::ast::{
-    AlterColumnOperation, AlterTable, AlterTableOperation, ColumnDef, ColumnOption, Expr, Ident,
-    RenameTableNameKind, SqlOption, visit_expressions,
+    AlterTable, AlterTableOperation, Ident, RenameTableNameKind, SqlOption,
 };
 use itertools::Itertools;
 
-use super::formulas::{column_of_type, expressions, over_row};
-use super::rows::{cast_for, writable};
+use super::formulas::{column_of_type, expressions};
+use super::rows::{unchanged, writable};
 use super::{require_same, unsupported};
-use crate::Write;
-use crate::statements::definitions::{renamed_target, target};
+use crate::statements::definitions::target;
+use crate::{CorrectionPlan, Rewrite, Write};
 
-const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type [DEFAULT constant], DROP COLUMN name, RENAME COLUMN old TO new, \
-                    RENAME TO name, ALTER COLUMN name TYPE TIMESTAMP or TIMESTAMPTZ, or SET (retention = '18 months' or NULL)";
+const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN old TO new, \
+                    RENAME TO name, or SET (retention = '18 months' or NULL)";
 
 pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     require_same(alter, &format!("ALTER TABLE {} {}", alter.name, alter.operations.iter().join(", ")), FORM)?;
-    if let [AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) }] =
-        &alter.operations[..]
-        && let from = target(&alter.name, snapshot)?
-        && snapshot.views.contains_key(&from)
-    {
-        let to = renamed_target(&from, name, snapshot)?;
-        [&from, &to].into_iter().try_for_each(|name| require_changeable(name, snapshot))?;
-        let outcome = format!("altered {to}");
-        return Ok(Write::Define { change: Change::Schema(SchemaChange::RenameView { from, to }), outcome });
-    }
     let table = writable(&alter.name, snapshot)?;
     if let [AlterTableOperation::SetOptionsParens { options }] = &alter.operations[..] {
         return retain(table, options, snapshot);
     }
 
     let mut becomes = table.definition();
-    // Each with the place that it had.
-    let mut columns = Vec::from_iter(
-        table.schema.fields().iter().enumerate().map(|(at, it)| (with_column_id(at, it), Some(at))),
-    );
+    let mut columns =
+        table.schema.fields().iter().map(|it| it.as_ref().clone()).zip(unchanged(table)).collect_vec();
     let find = |columns: &[(Field, _)], name: &Ident| {
-        let unknown = || Error::user(Code::UnknownColumn, format!("{} has no column {name}", table.name));
+        let unknown = || Error::user("unknown_column", format!("{} has no column {name}", table.name));
         columns.iter().position(|(field, _)| *field.name() == normalize(name)).ok_or_else(unknown)
     };
-    let mut declared = Vec::new();
     for operation in &alter.operations {
         columns_named(operation).into_iter().try_for_each(|name| require_same_column(name, &table.schema))?;
         match operation {
-            AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+            AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. }
+                if column_def.options.is_empty() =>
+            {
                 if !(*if_not_exists && find(&columns, &column_def.name).is_ok()) {
-                    columns.push((added(column_def)?, None));
+                    let column = column_of_type(&column_def.data_type.to_string())?;
+                    columns.push((column.with_name(normalize(&column_def.name)), None));
                 }
             }
             AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
@@ -76,98 +62,36 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
                 let at = find(&columns, old_column_name)?;
                 columns[at].0.set_name(normalize(new_column_name));
             }
-            AlterTableOperation::AlterColumn {
-                column_name,
-                op: AlterColumnOperation::SetDataType { data_type, using: None, .. },
-            } => {
-                let at = find(&columns, column_name)?;
-                let (field, source) = &mut columns[at];
-                if let Some(mark) = mark_for(&snapshot.as_marked(table, field), &data_type.to_string())? {
-                    *field = mark.given_to(field);
-                    declared.push((*source, mark));
-                }
-            }
             AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
-                becomes.name = renamed_target(&table.name, name, snapshot)?;
+                becomes.name = target(name, snapshot)?;
+                snapshot.latest_access().require_no_new_readers(&table.name, &becomes.name)?;
             }
             _ => return Err(unsupported(FORM)),
         }
     }
 
-    let (mut fields, sources): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
-    // While a column keeps its place, that is its id.
-    for (at, field) in fields.iter_mut().enumerate().filter(|&(at, _)| sources[at] == Some(at)) {
-        field.set_metadata(table.schema.field(at).metadata().clone());
-        if let Some((_, mark)) = declared.iter().rfind(|(source, _)| *source == Some(at)) {
-            *field = mark.given_to(field);
-        }
-    }
-    becomes.schema = Schema::new(fields).into();
-    stored_schema(&becomes.schema)?;
-    if primary_key(&table.schema).into_iter().any(|column| !sources.contains(&Some(column))) {
-        let message = "a column of the primary key cannot be dropped; first DROP PRIMARY KEY";
-        return Err(Error::user(Code::Unsupported, message));
-    }
+    let (fields, columns): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+    let sources = columns.iter().map(|value| value.as_ref()?.as_column()).collect_vec();
+    becomes.schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
     if becomes.schema != table.schema {
         require_same_bindings(table, &becomes.schema, snapshot)?;
     }
     for (role, column) in [("shard key", &mut becomes.shard_key), ("time column", &mut becomes.time_column)] {
         let advice = "make another table with CREATE TABLE AS";
-        let needed = || Error::user(Code::Unsupported, format!("the {role} cannot be dropped; {advice}"));
+        let needed = || Error::user("unsupported", format!("the {role} cannot be dropped; {advice}"));
         *column = column
             .map(|old| sources.iter().position(|it| *it == Some(old)).ok_or_else(needed))
             .transpose()?;
     }
-    let outcome = format!("altered {}", becomes.name);
-    if becomes == table.definition() {
-        return Ok(Write::Nothing { outcome });
-    }
-    Ok(Write::Define { change: Change::Alter(Alteration::new(table, becomes).into()), outcome })
-}
-
-/// The mark that says whether a column's timestamps are instants, unless it says that already. No value changes, since every
-/// session is in UTC.
-fn mark_for(column: &Field, sql_type: &str) -> Result<Option<LogicalType>> {
-    let wanted = column_of_type(sql_type)?;
-    if [column, &wanted].iter().any(|it| *it.data_type() != LogicalType::Instant.stored_type()) {
-        let advice = "for any other, make another table with CREATE TABLE AS";
-        let message = format!("a column's type can change only between TIMESTAMP and TIMESTAMPTZ; {advice}");
-        return Err(Error::user(Code::Unsupported, message));
-    }
-    let mark = LogicalType::of(&wanted);
-    Ok((mark != LogicalType::of(column)).then(|| mark.unwrap_or(LogicalType::LocalTime)))
-}
-
-fn added(column: &ColumnDef) -> Result<Field> {
-    let field = column_of_type(&column.data_type.to_string())?.with_name(normalize(&column.name));
-    let default = match &Vec::from_iter(column.options.iter().map(|it| &it.option))[..] {
-        [] => ColumnDefault::NULL,
-        [ColumnOption::Default(value)] => default_of(value, &field)?,
-        _ => return Err(unsupported(FORM)),
-    };
-    Ok(added_column(field, &default))
-}
-
-/// A default is worked out once. So it calls no function, of which some, like `now()`, are expected to give each row its own value.
-pub fn default_of(value: &Expr, column: &Field) -> Result<ColumnDefault> {
-    let calls = |it: &Expr| {
-        if matches!(it, Expr::Function(_) | Expr::Identifier(_)) {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
-    };
-    let refusal =
-        || Error::user(Code::Unsupported, "a default is a constant, such as 0, 'none' or DATE '2026-01-01'");
-    if visit_expressions(value, calls).is_break() {
-        return Err(refusal());
-    }
-    let alone = Schema::new(vec![column.clone()]).into();
-    let planned = over_row(&[cast_for(value, column)], None, "t", alone)?.0.remove(0);
-    if !planned.columns().is_empty() {
-        return Err(refusal());
-    }
-    ColumnDefault::of_value(&convert(&planned.evaluate(Vec::new(), 1)?, column.data_type())?)
+    let is_renaming = sources.into_iter().eq((0..table.schema.fields().len()).map(Some));
+    let rewrite = (!is_renaming).then(|| Rewrite { schema: table.schema.clone(), condition: None, columns });
+    Ok(Write::Correct(CorrectionPlan {
+        table: table.clone(),
+        becomes,
+        rewrite,
+        known_matches: HashMap::new(),
+        condition: None,
+    }))
 }
 
 fn columns_named(operation: &AlterTableOperation) -> Vec<&Ident> {
@@ -177,7 +101,6 @@ fn columns_named(operation: &AlterTableOperation) -> Vec<&Ident> {
         AlterTableOperation::RenameColumn { old_column_name, new_column_name } => {
             vec![old_column_name, new_column_name]
         }
-        AlterTableOperation::AlterColumn { column_name, .. } => vec![column_name],
         _ => Vec::new(),
     }
 }
@@ -209,7 +132,7 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
         Some(interval) => {
             if !table.time_column.is_some_and(|at| table.schema.field(at).data_type().is_temporal()) {
                 return Err(Error::user(
-                    Code::Unsupported,
+                    "unsupported",
                     "a retention takes a time column that is a date or a timestamp",
                 ));
             }
@@ -221,7 +144,7 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
                     != [datafusion::prelude::lit(true)]
             {
                 return Err(Error::user(
-                    Code::BadValue,
+                    "bad_value",
                     "a retention is a day or more, with its unit, such as '90 days' or '18 months'",
                 ));
             }

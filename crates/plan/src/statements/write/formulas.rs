@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::dialect::{mend_floats, quicken};
-use ballpark_sql::{Scalar, in_turn, parse, quoted};
+use ballpark_sql::{Scalar, in_turn, parse};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -18,22 +18,12 @@ use crate::Statement;
 
 /// A condition on rows with these columns. It is never NULL.
 pub fn condition(sql: &str, schema: SchemaRef) -> Result<Scalar> {
-    Ok(over_row(&[], Some(sql), "t", schema)?.1.expect("a condition was given"))
-}
-
-/// Values, and perhaps a condition, for rows with these columns that go by this name.
-pub(super) fn over_row(
-    values: &[String],
-    condition: Option<&str>,
-    name: &str,
-    schema: SchemaRef,
-) -> Result<(Vec<Scalar>, Option<Scalar>)> {
-    let table = Definition { name: name.into(), schema: schema.clone(), shard_key: None, time_column: None };
-    let tables = [(name, Arc::new(Table::new(0, table)))].into_iter().collect();
-    let texts = values.iter().cloned().chain(condition.map(String::from)).collect_vec();
-    let planned = expressions(&texts, &quoted(name), &Snapshot { tables, ..Snapshot::default() })?;
-    let condition = planned.get(values.len()).map(|it| bind_condition(it, &schema)).transpose()?;
-    Ok((planned[..values.len()].iter().map(|it| bind(it, &schema)).try_collect()?, condition))
+    let table = Table::new(
+        0,
+        Definition { name: "t".into(), schema: schema.clone(), shard_key: None, time_column: None },
+    );
+    let snapshot = Snapshot { tables: [("t", Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
+    bind_condition(&expressions(&[sql.into()], "t", &snapshot)?[0], &schema)
 }
 
 /// A column of the type that SQL calls by this name.
@@ -42,7 +32,7 @@ pub fn column_of_type(name: &str) -> Result<Field> {
         Ok(Statement::CreateTable { schema, .. }) => Ok(schema.field(0).clone()),
         _ => {
             let types = "BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(12,2), DATE, TIMESTAMP, TIME, VARCHAR, UUID or JSON";
-            Err(Error::user(Code::BadRequest, format!("{name} is not a type such as {types}")))
+            Err(Error::user("bad_request", format!("{name} is not a type such as {types}")))
         }
     }
 }
@@ -54,7 +44,7 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
     let refusal = || {
         let advice = "look the values up first, and list them";
         Error::user(
-            Code::Unsupported,
+            "unsupported",
             format!("this may use only one row's columns, and no subquery or aggregate; {advice}"),
         )
     };
@@ -77,7 +67,7 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
     if matches!(scan, LogicalPlan::Projection(ahead) if ahead.expr.iter().any(Expr::is_volatile)) {
         let message =
             "here a random value under BETWEEN, IN or COALESCE would be drawn twice; store it first";
-        return Err(Error::user(Code::Unsupported, message));
+        return Err(Error::user("unsupported", message));
     }
     if !matches!(scan, LogicalPlan::TableScan(_))
         || projection.expr.len() != texts.len()
@@ -104,12 +94,12 @@ pub(super) fn bind(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
 
 pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
     if !matches!(expr.get_type(&DFSchema::try_from(schema.clone())?)?, DataType::Boolean | DataType::Null) {
-        return Err(Error::user(Code::BadSql, "the condition must be true or false, as in amount > 0"));
+        return Err(Error::user("bad_sql", "the condition must be true or false, as in amount > 0"));
     }
     // It is evaluated once to find the segments, and again to rewrite them, or on each attempt at a load.
     if expr.is_volatile() {
         return Err(Error::user(
-            Code::Unsupported,
+            "unsupported",
             "the condition calls a function that gives a new value each time",
         ));
     }

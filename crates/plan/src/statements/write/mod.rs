@@ -4,79 +4,45 @@
 //! reads the same when it is spelled again from the parts that are understood, so no clause can be ignored.
 
 mod alter;
-mod conflict;
-mod copy;
-mod filter;
 mod formulas;
-mod merge;
 mod rows;
 
 use arrow::datatypes::{DataType, Schema};
-use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View, personal_schema_of};
-use ballpark_error::{Code, Error, Result};
-use ballpark_sql::{Typed, logical_types, parse, qualified, views};
+use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View};
+use ballpark_error::{Error, Result};
+use ballpark_sql::{Typed, logical_types, parse, views};
 use ballpark_storage::{stored_field, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
-pub(super) use self::alter::default_of;
 pub use self::alter::with_units;
-pub use self::copy::TextColumns;
 pub use self::formulas::{column_of_type, condition};
-pub(super) use self::rows::writable;
-use super::definitions::{self, new_target, target};
-use super::primary_key;
-use crate::{CorrectionPlan, ExactPlan, Write, paths};
+use super::definitions::{self, target};
+use crate::{ExactPlan, Write, paths};
 
 pub fn is_one(statement: &ast::Statement) -> bool {
     use ast::Statement::*;
     match statement {
         CreateTable(create) => create.query.is_some(),
         Drop { object_type, .. } => *object_type == ObjectType::View,
-        other => {
-            matches!(
-                other,
-                Delete(_) | Update(_) | Insert(_) | Merge(_) | Truncate(_) | AlterTable(_) | CreateView(_)
-            )
-        }
+        other => matches!(other, Delete(_) | Update(_) | Insert(_) | AlterTable(_) | CreateView(_)),
     }
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
-    let mut statement = qualified(parse::as_written(sql)?, snapshot)?;
+    let mut statement = parse::as_written(sql)?;
     // The parts are about to be written out and parsed again.
     parse::make_printable(&mut statement);
     if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
-        return Err(Error::user(
-            Code::Unsupported,
-            "this statement cannot be put as a query; add parentheses",
-        ));
+        return Err(Error::user("unsupported", "this statement cannot be put as a query; add parentheses"));
     }
     if !matches!(statement, ast::Statement::CreateView(_)) {
         ballpark_sql::require_unrounded_constants(&statement)?;
     }
     Ok(match &statement {
-        ast::Statement::Delete(delete) if let Some(write) = merge::delete(delete, snapshot)? => write,
-        ast::Statement::Update(update) if let Some(write) = merge::update(update, snapshot)? => write,
-        ast::Statement::Merge(merge) => merge::merge(merge, snapshot)?,
-        ast::Statement::Insert(insert) if let Some(ast::OnInsert::OnConflict(action)) = &insert.on => {
-            conflict::insert(insert, action, snapshot)?
-        }
         ast::Statement::Delete(delete) => rows::delete(delete, snapshot)?,
         ast::Statement::Update(update) => rows::update(update, snapshot)?,
         ast::Statement::Insert(insert) => rows::insert(insert, snapshot)?,
-        ast::Statement::Truncate(truncate) => match plan(&as_delete(truncate)?, snapshot)? {
-            Write::Correct(plan) => Write::Correct(CorrectionPlan { forgets_files: true, ..plan }),
-            other => other,
-        },
-        ast::Statement::AlterTable(alter) if let Some(write) = primary_key::altered(alter, snapshot) => {
-            require_same(
-                alter,
-                &format!("ALTER TABLE {} {}", alter.name, alter.operations[0]),
-                "ALTER TABLE name ...",
-            )?;
-            write?
-        }
         ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
         ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
         ast::Statement::CreateView(create) => create_view(create, sql, snapshot)?,
@@ -95,25 +61,13 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     })
 }
 
-/// A DELETE with no condition reads no row either. There are no sequences or foreign keys for the options to speak of.
-fn as_delete(truncate: &ast::Truncate) -> Result<String> {
-    match &truncate.table_names[..] {
-        [table] if truncate.partitions.is_none() && truncate.on_cluster.is_none() && !truncate.if_exists => {
-            Ok(format!("DELETE FROM {}", table.name))
-        }
-        _ => Err(unsupported("TRUNCATE [TABLE] name, of one table at a time")),
-    }
-}
-
 fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
-    let name = new_target(&create.name, create.temporary, snapshot)?;
-    let is_plain = !create.external && create.columns.is_empty();
+    let name = target(&create.name, snapshot)?;
+    let is_plain = !(create.external || create.temporary || create.or_replace) && create.columns.is_empty();
     let Some(query) = create.query.as_ref().filter(|_| is_plain && create.constraints.is_empty()) else {
         return Err(unsupported("CREATE TABLE [IF NOT EXISTS] name [WITH (options)] AS SELECT ..."));
     };
-    if !(create.or_replace && snapshot.tables.contains_key(&name))
-        && let Err(error) = snapshot.require_unused(&name)
-    {
+    if let Err(error) = snapshot.require_unused(&name) {
         return if create.if_not_exists {
             Ok(Write::Nothing { outcome: format!("{name} exists") })
         } else {
@@ -123,9 +77,8 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     let prepared = || parse::prepared(ast::Statement::Query(query.clone()));
     let rows = exactly(prepared()?, snapshot)?;
     let mut fields = rows.schema.fields().to_vec();
-    if fields.iter().any(|field| {
-        matches!(field.data_type(), DataType::Decimal128(_, 0) | DataType::Utf8View | DataType::Timestamp(..))
-    }) && let ast::Statement::Query(query) = prepared()?
+    if fields.iter().any(|field| matches!(field.data_type(), DataType::Decimal128(_, 0) | DataType::Utf8View))
+        && let ast::Statement::Query(query) = prepared()?
     {
         for (field, logical) in fields.iter_mut().zip(logical_types(query, snapshot)?) {
             *field = stored_field(field.name(), field.data_type().clone(), logical).into();
@@ -134,22 +87,23 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     let schema = stored_schema(&Schema::new(fields))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     let closing = closing_copy(&name, query, snapshot)?;
-    let table = Definition { name, schema, shard_key, time_column };
-    let replacement = definitions::replacement(create, &table, snapshot)?;
-    Ok(Write::Append { table, rows, creates: true, closing, replacement })
+    Ok(Write::Append {
+        table: Definition { name, schema, shard_key, time_column },
+        rows,
+        creates: true,
+        closing,
+    })
 }
 
 /// What keeps a new table from those who could not run its query. Only an admin changes grants, since they outlive the table.
 fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<Vec<AccessChange>> {
-    // A personal table is its owner's to share.
-    let mut sources = views::grants_needed(&query.to_string(), snapshot);
-    sources.retain(|source| personal_schema_of(source).is_none());
-    let changes = snapshot.latest_access().closing_copy(name, &sources);
+    let changes =
+        snapshot.latest_access().closing_copy(name, &views::grants_needed(&query.to_string(), snapshot));
     match snapshot.limited_viewer() {
         Some(who) if !changes.is_empty() => {
             let why = "it would have readers who may not read what it is made of";
             let advice = format!("an admin can make it, or first give the name {name} the grants of that");
-            Err(Error::user(Code::Forbidden, format!("{who} may not create {name}: {why}; {advice}")))
+            Err(Error::user("forbidden", format!("{who} may not create {name}: {why}; {advice}")))
         }
         _ => Ok(changes),
     }
@@ -164,13 +118,7 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let understood = format!("CREATE {replace}VIEW {unless}{name}{columns} AS {query}");
     require_same(create, &understood, "CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...")?;
 
-    let name = new_target(name, false, snapshot)?;
-    if views::names_in(&query.to_string()).iter().chain([&name]).any(|it| personal_schema_of(it).is_some()) {
-        return Err(Error::user(
-            Code::Unsupported,
-            "a view cannot be private or temporary, nor read a table that is",
-        ));
-    }
+    let name = target(name, snapshot)?;
     if *if_not_exists && snapshot.views.contains_key(&name) {
         return Ok(Write::Nothing { outcome: format!("{name} exists") });
     }
@@ -209,7 +157,7 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
 fn typed(statement: ast::Statement, snapshot: &Snapshot) -> Result<Typed<'_>> {
     match statement {
         ast::Statement::Query(query) => Typed::new(query, "", snapshot),
-        _ => Err(Error::user(Code::BadSql, "this must be a SELECT")),
+        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
     }
 }
 
@@ -222,5 +170,5 @@ fn require_same(statement: &impl ToString, understood: &str, form: &str) -> Resu
 }
 
 fn unsupported(form: &str) -> Error {
-    Error::user(Code::Unsupported, format!("this statement has more than is supported, which is {form}"))
+    Error::user("unsupported", format!("this statement has more than is supported, which is {form}"))
 }

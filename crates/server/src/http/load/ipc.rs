@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::SchemaRef;
 use axum::body::{Body, BodyDataStream};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::Fuse;
@@ -74,14 +74,14 @@ impl Reader {
         if length > most {
             let limit = most >> 20;
             return Err(Error::user(
-                Code::TooLarge,
+                "too_large",
                 format!("a batch is over {limit} MiB; send smaller batches"),
             ));
         }
         let mut taken = MutableBuffer::with_capacity(length);
         while taken.len() < length {
             if !self.refill().await? {
-                return Err(Error::user(Code::Truncated, "the load ended before its end-of-stream marker"));
+                return Err(Error::user("truncated", "the load ended before its end-of-stream marker"));
             }
             taken.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - taken.len())));
         }
@@ -90,9 +90,8 @@ impl Reader {
 
     /// Whether there is more to read.
     async fn refill(&mut self) -> Result<bool> {
-        let broken = |why: &dyn std::fmt::Display| {
-            Error::transient(Code::Truncated, format!("the load broke off: {why}"))
-        };
+        let broken =
+            |why: &dyn std::fmt::Display| Error::transient("truncated", format!("the load broke off: {why}"));
         while self.unread.is_empty() {
             match timeout(STALL, self.body.next()).await.map_err(|error| broken(&error))? {
                 Some(chunk) => self.unread = chunk.map_err(|error| broken(&error))?,
@@ -135,13 +134,9 @@ mod tests {
         let whole = stream();
         assert_eq!(rows(&whole).await, Ok(6));
         for length in 0..whole.len() {
-            assert_eq!(
-                rows(&whole[..length]).await.unwrap_err().code.as_str(),
-                "truncated",
-                "cut at {length}"
-            );
+            assert_eq!(rows(&whole[..length]).await.unwrap_err().code, "truncated", "cut at {length}");
         }
-        assert_eq!(rows(&whole.repeat(2)).await.unwrap_err().code.as_str(), "malformed");
+        assert_eq!(rows(&whole.repeat(2)).await.unwrap_err().code, "malformed");
     }
 
     #[tokio::test]

@@ -1,7 +1,6 @@
 //! The routes by which rows come in, and by which a load is taken back.
 
 mod ipc;
-mod upload;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,9 +14,9 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use ballpark_catalog::{Privilege, Provenance, staged_for};
-use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows, Upsert};
-use ballpark_error::{Code, Error, Result};
+use ballpark_catalog::{Provenance, staged_for};
+use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows};
+use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Places, Reading};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
@@ -26,7 +25,6 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{Authenticated, Refusal, STALL};
-use crate::delimited::csv_fields;
 use crate::gateway::Gateway;
 
 /// In the metadata of a load's schema: a JSON object with the version of each file that the rows are from.
@@ -37,7 +35,6 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 pub fn routes() -> Router<Arc<Gateway>> {
     Router::new()
         .route("/v1/tables/{name}/load", post(load))
-        .route("/v1/tables/{name}/upload", post(upload::upload))
         .route("/v1/tables/{name}/import", post(import))
         .route("/v1/tables/{name}/publish", post(publish))
         .route("/v1/tables/{name}/sources", get(sources))
@@ -53,16 +50,6 @@ struct Options {
     since: Option<u64>,
     shard_key: Option<String>,
     time_column: Option<String>,
-    /// The names of its columns, as a line of CSV.
-    primary_key: Option<String>,
-    #[serde(default)]
-    upsert: bool,
-    version_column: Option<String>,
-    operation_column: Option<String>,
-    #[serde(default)]
-    whole_deletions: bool,
-    #[serde(default)]
-    mirrors: bool,
     load_id: Option<String>,
     staging: Option<String>,
     part_of: Option<String>,
@@ -80,21 +67,13 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         since,
         shard_key,
         time_column,
-        primary_key,
-        upsert,
-        version_column,
-        operation_column,
-        whole_deletions,
-        mirrors,
         load_id,
         staging,
         part_of,
         new_files_only,
         files_seen,
-    }) = options.map_err(|error| Error::user(Code::BadRequest, error.body_text()))?;
-    let is_upsert = upsert || version_column.is_some() || operation_column.is_some();
+    }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
-        upsert: is_upsert.then_some(Upsert { version_column, operation_column, whole_deletions, mirrors }),
         table,
         table_id,
         id_is_random,
@@ -106,7 +85,6 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         part_of,
         new_files_only,
         files_seen,
-        primary_key: primary_key.as_deref().map_or(Ok(Vec::new()), csv_fields)?,
         ..LoadRequest::default()
     })
 }
@@ -118,16 +96,9 @@ async fn load(
     options: Given,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    // A backup has stored names already.
-    let load_id =
-        options.as_ref().ok().and_then(|it| it.load_id.as_ref()).filter(|_| caller.role == Role::Admin);
-    let is_stored = load_id.is_some_and(|id| id.starts_with(Backup::LOAD_ID));
-    let table = if is_stored { table } else { gateway.stored_name(&table, &caller) };
     let mut reader = ipc::Reader::new(body);
     let reading = async {
-        if caller.role < Role::Loader {
-            gateway.require_loader(&caller, &table).await?;
-        }
+        caller.require(Role::Loader, "load")?;
         let request = request(table.clone(), options)?;
         let restores = request.load_id.as_deref().map_or(Ok(false), Backup::is_restored_by)?;
         let schema = reader.schema(restores && caller.role == Role::Admin).await?;
@@ -167,9 +138,8 @@ async fn import(
     options: Given,
     body: Body,
 ) -> Result<Body, Refusal> {
-    let table = gateway.stored_name(&table, &caller);
     let asking = async {
-        caller.require(Role::Loader, "have the workers read files")?;
+        caller.require(Role::Loader, "load")?;
         Ok((request(table.clone(), options)?, json_body(body).await?))
     };
     let (request, ImportRequest { files, reading }) =
@@ -195,16 +165,11 @@ async fn publish(
     Path(table): Path<String>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    let table = gateway.stored_name(&table, &caller);
     let publishing = async {
         gateway.require_loader(&caller, &table).await?;
         let request: Publish = json_body(body).await?;
         if request.replacing.is_some() {
-            caller.require_privileges(
-                &gateway.coordinator.catalog.known().access,
-                &table,
-                &[Privilege::Delete],
-            )?;
+            caller.require(Role::Admin, "replace rows")?;
         }
         gateway.coordinator.publish(&table, request, &caller).await
     };
@@ -237,7 +202,6 @@ async fn sources(
     Path(table): Path<String>,
     Query(options): Query<BTreeMap<String, String>>,
 ) -> Result<Json<Sources>, Refusal> {
-    let table = gateway.stored_name(&table, &caller);
     // The command asks this first, and never sends a load that it refuses.
     let allowed = gateway.require_loader(&caller, &table).await;
     allowed.inspect_err(|error| gateway.audit(&caller, "load", staged_for(&table)).refused(error))?;
@@ -255,11 +219,7 @@ async fn sources(
             .get("load_id")
             .and_then(|id| coordinator.catalog.referenced().as_loaded(&table, id))
             .map(|it| it.schema),
-        allowed: if caller.role < Role::Loader {
-            Places::default()
-        } else {
-            coordinator.allowed_sources().clone()
-        },
+        allowed: coordinator.allowed_sources().clone(),
         workers: snapshot.workers.len(),
     }))
 }
@@ -269,7 +229,6 @@ async fn undo(
     Authenticated(caller): Authenticated,
     Path((table, load_id)): Path<(String, String)>,
 ) -> Result<Json<Value>, Refusal> {
-    let table = gateway.stored_name(&table, &caller);
     let undoing = async {
         caller.require(Role::Admin, "undo a load")?;
         gateway.coordinator.undo_load(&table, &load_id).await
@@ -282,12 +241,12 @@ async fn undo(
 
 pub(super) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
     let body = timeout(STALL, axum::body::to_bytes(body, MAX_JSON_BYTES)).await;
-    let too_large = || Error::user(Code::TooLarge, "the request's body is too long, or did not arrive");
+    let too_large = || Error::user("too_large", "the request's body is too long, or did not arrive");
     from_json(&body.ok().and_then(|body| body.ok()).ok_or_else(too_large)?)
 }
 
 pub(super) fn from_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
     serde_json::from_slice(text).map_err(|error| {
-        Error::user(Code::BadRequest, format!("this is not the JSON that was expected: {error}"))
+        Error::user("bad_request", format!("this is not the JSON that was expected: {error}"))
     })
 }

@@ -5,28 +5,25 @@
 
 use std::ops::ControlFlow;
 
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::{Error, Result};
 use ballpark_sql::visit::{visit_expressions, visit_expressions_mut, visit_relations};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
 
-use super::{Listing, Relation, absent, has_view, oid, parse, plain_name, privileges};
+use super::{Relation, absent, has_view, oid, parse, plain_name, privileges};
 use crate::postgres::settings::{SERVER_VERSION, Shown};
-
-pub const IS_VISIBLE: &str = "pg_table_is_visible";
-const CURRENT_SCHEMA: &str = "current_schema";
 
 /// The value of a function that is the same for everything in Ballpark.
 pub fn constant(function: &str) -> Option<Value> {
     Some(match function {
-        "pg_type_is_visible" => Value::Boolean(true),
-        "pg_is_other_temp_schema" => Value::Boolean(false),
+        "pg_table_is_visible" | "pg_type_is_visible" => Value::Boolean(true),
         "pg_get_userbyid" | "current_database" => text("ballpark"),
+        "current_schema" => text("public"),
         "pg_encoding_to_char" => text("UTF8"),
         "version" => text(&format!("PostgreSQL {SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"))),
-        "array_to_string" | "pg_advisory_unlock_all" => text(""),
+        "array_to_string" => text(""),
         "pg_my_temp_schema" | "pg_backend_pid" => Value::Number("0".into(), false),
         "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" | "to_regtype"
         | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
@@ -36,20 +33,16 @@ pub fn constant(function: &str) -> Option<Value> {
 
 /// Whether only this catalog knows the function.
 pub fn is_postgresqls(function: &str) -> bool {
-    constant(function).is_some()
-        || [IS_VISIBLE, CURRENT_SCHEMA].contains(&function)
-        || privileges::FUNCTIONS.contains(&function)
+    constant(function).is_some() || privileges::FUNCTIONS.contains(&function)
 }
 
-/// The schema, if any, and the table that a text such as `public."Orders"` names.
-pub fn table_named(name: &str) -> (Option<String>, String) {
-    ballpark_sql::parts_in_sql(name).unwrap_or_else(|| (None, name.to_lowercase()))
-}
-
-/// All that [`table_named`] may give for this one.
-pub fn names_of(relation: &Relation) -> impl Iterator<Item = (Option<String>, String)> {
-    let schemas = [Some(relation.namespace.clone())].into_iter().chain(relation.is_visible.then_some(None));
-    schemas.map(|schema| (schema, relation.name.clone()))
+/// The table that a text such as `public."Orders"` names.
+pub fn table_named(name: &str) -> String {
+    let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
+    match last.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\""),
+        None => last.to_lowercase(),
+    }
 }
 
 /// Few functions are known here. A query that names no catalog came only for one such as `version()`, and whatever else
@@ -72,7 +65,7 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
     if visit_expressions(query, |expr| found(is_alone && computes(expr))).is_break() {
         let advice = "select it in a query of its own";
         return Err(Error::user(
-            Code::Unsupported,
+            "unsupported",
             format!("this cannot be computed beside PostgreSQL's catalog or one of its functions; {advice}"),
         ));
     }
@@ -90,7 +83,7 @@ pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
     });
     found.break_value().map_or(Ok(()), |table| {
         let why = "cannot be read beside PostgreSQL's catalog or one of its functions";
-        Err(Error::user(Code::Unsupported, format!("{table} {why}; select that in a query of its own")))
+        Err(Error::user("unsupported", format!("{table} {why}; select that in a query of its own")))
     })
 }
 
@@ -226,26 +219,22 @@ fn aggregate(query: &mut Query) {
 }
 
 pub struct MakePlain<'a> {
-    listing: &'a Listing,
+    relations: &'a [Relation],
     settings: &'a Shown,
     /// For each query that is being visited, the tables that were removed from it.
     removed: Vec<Vec<String>>,
 }
 
 impl<'a> MakePlain<'a> {
-    pub fn new(listing: &'a Listing, settings: &'a Shown) -> Self {
-        Self { listing, settings, removed: Vec::new() }
+    pub fn new(relations: &'a [Relation], settings: &'a Shown) -> Self {
+        Self { relations, settings, removed: Vec::new() }
     }
 
     /// The id of a table that is given by name. Clients also ask this of PostgreSQL's own catalogs, which have none.
     fn oid(&self, name: &str) -> Value {
         let name = table_named(name);
-        let found = self.listing.relations.iter().find(|relation| names_of(relation).any(|it| it == name));
+        let found = self.relations.iter().find(|relation| relation.name == name);
         found.map_or(Value::Null, |relation| Value::Number(oid(relation).to_string(), false))
-    }
-
-    fn current_schema(&self) -> Expr {
-        Expr::value(self.listing.current_namespace.as_deref().map_or(Value::Null, text))
     }
 
     fn plain(&self, expr: &mut Expr) -> Option<Expr> {
@@ -263,8 +252,8 @@ impl<'a> MakePlain<'a> {
                     .any(|table| parts[0].value.eq_ignore_ascii_case(table))
                     .then(null)
             }
-            Expr::Identifier(name) if name.value.eq_ignore_ascii_case(CURRENT_SCHEMA) => {
-                Some(self.current_schema())
+            Expr::Identifier(name) if name.value.eq_ignore_ascii_case("current_schema") => {
+                constant("current_schema").map(Expr::value)
             }
             Expr::Cast { expr: inner, data_type: ast::DataType::Regclass, .. } => {
                 Some(string(inner).map_or_else(|| (**inner).clone(), |name| Expr::value(self.oid(&name))))
@@ -325,7 +314,6 @@ impl<'a> MakePlain<'a> {
                 aggregate(query);
                 None
             }
-            Expr::Function(call) if plain_name(&call.name) == CURRENT_SCHEMA => Some(self.current_schema()),
             Expr::Function(call) => {
                 let name = plain_name(&call.name);
                 call.name = Ident::new(&name).into();
@@ -336,12 +324,6 @@ impl<'a> MakePlain<'a> {
                         .contains(&user.to_string().to_lowercase().as_str())
                 {
                     list.args.remove(0);
-                }
-                // Its second argument only asks for a layout.
-                if let FunctionArguments::List(list) = &mut call.args
-                    && name == super::constraints::DEFINITION
-                {
-                    list.args.truncate(1);
                 }
                 let first = match &call.args {
                     FunctionArguments::List(list) => list.args.first(),

@@ -61,56 +61,6 @@ fn float(key: i128) -> f64 {
 /// The keys on either side of a percentile, and the weight of the second.
 type Neighbours = (i128, i128, f64);
 
-impl Quantile {
-    /// The ranks on either side of a percentile of one row or more, and the weight of the second.
-    pub fn ranks(self, fraction: f64, rows: u64) -> ([u64; 2], f64) {
-        let (ranks, weight) = match self {
-            Quantile::Continuous => {
-                let at = (rows - 1) as f64 * fraction.abs();
-                ([at.floor() as u64, at.ceil() as u64], at.fract())
-            }
-            Quantile::Discrete => {
-                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
-                const WHOLE: u128 = 1_000_000_000_000;
-                let parts = (fraction.abs() * WHOLE as f64).round() as u128;
-                ([(parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1; 2], 0.0)
-            }
-        };
-        (ranks.map(|rank| if fraction.is_sign_negative() { rows - 1 - rank } else { rank }), weight)
-    }
-}
-
-/// Each group's percentile, as a column of this type.
-pub fn interpolate(of: &DataType, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
-    let column: ArrayRef = match *of {
-        DataType::Decimal128(precision, _) => {
-            // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
-            let mix = |(low, high, weight): Neighbours| {
-                let gap = (high - low) as f64;
-                if precision <= 18 && low != high {
-                    gap.mul_add(weight, low as f64) as i128
-                } else {
-                    low + (gap * weight) as i128
-                }
-            };
-            let decimals: Decimal128Array = groups.map(|it| it.map(mix)).collect();
-            Arc::new(decimals.with_data_type(of.clone()))
-        }
-        DataType::Float32 | DataType::Float64 => {
-            let mix = |(low, high, weight): Neighbours| {
-                if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight }
-            };
-            Arc::new(groups.map(|it| it.map(mix)).collect::<Float64Array>())
-        }
-        _ => {
-            let mix =
-                |(low, high, weight): Neighbours| low as i64 + ((high - low) as f64 * weight).round() as i64;
-            Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
-        }
-    };
-    Ok(cast(&column, of)?)
-}
-
 impl<K: Key> Percentiles<K> {
     fn new(kind: Quantile, args: &AccumulatorArgs) -> Result<Self> {
         let fraction = |expr: &Arc<dyn PhysicalExpr>| match expr.downcast_ref::<Literal>().map(Literal::value)
@@ -128,15 +78,62 @@ impl<K: Key> Percentiles<K> {
         })
     }
 
+    /// The ranks on either side of a percentile of one row or more, and the weight of the second.
+    fn ranks(&self, fraction: f64, rows: u64) -> ([u64; 2], f64) {
+        let (ranks, weight) = match self.kind {
+            Quantile::Continuous => {
+                let at = (rows - 1) as f64 * fraction.abs();
+                ([at.floor() as u64, at.ceil() as u64], at.fract())
+            }
+            Quantile::Discrete => {
+                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
+                const WHOLE: u128 = 1_000_000_000_000;
+                let parts = (fraction.abs() * WHOLE as f64).round() as u128;
+                ([(parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1; 2], 0.0)
+            }
+        };
+        (ranks.map(|rank| if fraction.is_sign_negative() { rows - 1 - rank } else { rank }), weight)
+    }
+
     /// One for each fraction, or none if there are no values.
-    fn neighbours(&self, values: &mut Multiset<K>) -> Result<Vec<Neighbours>> {
+    fn neighbours(&self, values: &mut Multiset<K>) -> Vec<Neighbours> {
         let rows = values.rows();
-        let places =
-            self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.kind.ranks(fraction, rows));
+        let places = self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.ranks(fraction, rows));
         let ranks = places.clone().flat_map(|(ranks, _)| ranks).sorted_unstable().dedup().collect_vec();
-        let selected = values.select(&ranks)?;
+        let selected = values.select(&ranks);
         let key = |rank: u64| selected[ranks.partition_point(|&it| it < rank)].into();
-        Ok(places.map(|([low, high], weight)| (key(low), key(high), weight)).collect())
+        places.map(|([low, high], weight)| (key(low), key(high), weight)).collect()
+    }
+
+    fn interpolate(&self, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
+        let column: ArrayRef = match self.value_type {
+            DataType::Decimal128(precision, _) => {
+                // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
+                let mix = |(low, high, weight): Neighbours| {
+                    let gap = (high - low) as f64;
+                    if precision <= 18 && low != high {
+                        gap.mul_add(weight, low as f64) as i128
+                    } else {
+                        low + (gap * weight) as i128
+                    }
+                };
+                let decimals: Decimal128Array = groups.map(|it| it.map(mix)).collect();
+                Arc::new(decimals.with_data_type(self.value_type.clone()))
+            }
+            DataType::Float32 | DataType::Float64 => {
+                let mix = |(low, high, weight): Neighbours| {
+                    if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight }
+                };
+                Arc::new(groups.map(|it| it.map(mix)).collect::<Float64Array>())
+            }
+            _ => {
+                let mix = |(low, high, weight): Neighbours| {
+                    low as i64 + ((high - low) as f64 * weight).round() as i64
+                };
+                Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
+            }
+        };
+        Ok(cast(&column, &self.value_type)?)
     }
 
     /// Calls `take` with the row and the key of each value that passes the filter and is not NULL.
@@ -199,12 +196,11 @@ impl<K: Key> Collector for Percentiles<K> {
         for group in groups {
             ballpark_memory::carry_on()?;
             found.push(match self.is_distinct {
-                true => self.neighbours(&mut group.without_repeats()?)?,
-                false => self.neighbours(group)?,
+                true => self.neighbours(&mut group.without_repeats()),
+                false => self.neighbours(group),
             });
         }
-        let column =
-            |at: usize| interpolate(&self.value_type, found.iter().map(|group| group.get(at).copied()));
+        let column = |at: usize| self.interpolate(found.iter().map(|group| group.get(at).copied()));
         let DataType::Struct(fields) = &self.return_type else { return column(0) };
         let columns = (0..fields.len()).map(column).collect::<Result<_>>()?;
         Ok(Arc::new(StructArray::try_new(fields.clone(), columns, None)?))

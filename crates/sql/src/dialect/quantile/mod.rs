@@ -9,13 +9,10 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
-use serde::{Deserialize, Serialize};
 
-pub use self::accumulator::interpolate;
-pub use self::multiset::Multiset;
 use super::collect;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Quantile {
     /// Interpolates between the two nearest values.
     Continuous,

@@ -7,18 +7,15 @@ mod screening;
 
 use std::collections::VecDeque;
 use std::io::BufRead;
-use std::sync::Arc;
-use std::thread;
 
 use ballpark_error::{Error, Result};
 use csv_core::ReadRecordResult;
 
 use super::layout::{self, Layout};
 use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
-use super::totals::{FirstRow, Sums};
-use crate::options::{TextOptions, Treatment};
+use crate::options::TextOptions;
 use crate::read::sniff::{NOT_UTF8, Text, skip_line, unread};
-use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, Threads};
+use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES};
 use crate::{Reading, bad_file};
 
 /// So many rows are held back for the next batch, so that the end of a file is judged beside the rows above it.
@@ -101,10 +98,6 @@ pub struct RecordReader {
     fault: Option<(u64, Error)>,
     /// The number of the row that follows the last row of totals.
     after_totals: Option<u64>,
-    first_row: FirstRow,
-    /// Of the batches that have been given out. While the last of them is being added, a thread of its own has them.
-    earlier: Sums,
-    summing: Threads<Sums>,
     has_ended: bool,
     /// The header's fields, end to end. Files that were joined by `cat` repeat it.
     header: Option<Vec<u8>>,
@@ -139,9 +132,6 @@ impl RecordReader {
             footer: VecDeque::new(),
             fault: None,
             after_totals: None,
-            first_row: FirstRow::default(),
-            earlier: Sums::default(),
-            summing: Threads(VecDeque::new()),
             has_ended: false,
             header: None,
             cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
@@ -186,7 +176,7 @@ impl RecordReader {
         Ok(reader)
     }
 
-    pub fn next_batch(&mut self) -> Result<Option<Arc<Records>>> {
+    pub fn next_batch(&mut self) -> Result<Option<Records>> {
         let least_held = usize::from(self.options.skip_footer.unwrap_or(0)) + 1;
         let (least_bounds, most_bounds) = (least_held * self.fields + 1, BATCH_ROWS * self.fields);
         while !self.has_ended {
@@ -203,8 +193,7 @@ impl RecordReader {
         }
         let rows = self.rows().len();
         let held = if self.has_ended { 0 } else { (rows / 2).min(HELD_ROWS).max(least_held) };
-        self.follow_first_row(rows - held)?;
-        let records = Arc::new(self.take_rows(rows - held)?);
+        let records = self.take_rows(rows - held)?;
         for field in self.names.len()..self.fields {
             if let Some(row) = records.column(field).position(|it| it.is_some_and(|it| !it.trim().is_empty()))
             {
@@ -216,26 +205,7 @@ impl RecordReader {
                 return Err(error.during(row_name(records.first_row + row as u64)));
             }
         }
-        if !self.has_ended && self.options.totals != Some(Treatment::Keep) {
-            self.start_summing(records.clone());
-        }
         Ok((records.len() > 0 || records.had_empty_rows).then_some(records))
-    }
-
-    /// Cutting the rows is the slowest step of a load, so this thread does no more than that.
-    fn start_summing(&mut self, records: Arc<Records>) {
-        self.finish_summing();
-        let (mut sums, fields) = (std::mem::take(&mut self.earlier), self.fields);
-        self.summing.0.push_back(thread::spawn(move || {
-            sums.add(&records, fields);
-            sums
-        }));
-    }
-
-    fn finish_summing(&mut self) {
-        if let Some(sums) = self.summing.join_first() {
-            self.earlier = sums;
-        }
     }
 
     fn rows(&self) -> Rows<'_> {

@@ -69,7 +69,6 @@ impl RecordReader {
     /// Drops or refuses what a sheet has below its table.
     pub(super) fn end(&mut self) -> Result<()> {
         self.has_ended = true;
-        self.finish_summing();
         let footer_rows = self.footer.iter().filter(|is_kept| **is_kept).count();
         self.truncate(self.bounds.len() - footer_rows * self.fields);
         if self.options.skip_footer.is_none() {
@@ -79,7 +78,7 @@ impl RecordReader {
         if self.options.totals == Some(Treatment::Keep) {
             return Ok(());
         }
-        if totals::last_adds_up(self.rows(), &self.earlier) {
+        if totals::last_adds_up(self.rows(), self.next_row == 1) {
             let before = self.bounds.len() - self.fields;
             match self.options.totals {
                 None => return Err(totals_error().during(row_name(self.row_at(before)))),
@@ -107,32 +106,6 @@ impl RecordReader {
         Ok(())
     }
 
-    /// Adds the rows that are about to be given out to the sums. If the first row turns out to have those, it is too late to
-    /// drop it. But its load is not committed before the file has ended.
-    pub(super) fn follow_first_row(&mut self, count: usize) -> Result<()> {
-        let is_first_batch = self.next_row == 1;
-        if is_first_batch && self.has_ended || self.options.totals == Some(Treatment::Keep) {
-            return Ok(());
-        }
-        let mut first_row = if is_first_batch {
-            totals::FirstRow::of(self.rows())
-        } else {
-            std::mem::take(&mut self.first_row)
-        };
-        first_row.add(self.rows(), usize::from(is_first_batch)..count);
-        self.first_row = first_row;
-        if !(self.has_ended && self.first_row.adds_up()) {
-            return Ok(());
-        }
-        let flag = match self.header {
-            Some(_) => format!("--skip-after-header {}", self.options.skip_after_header.unwrap_or(0) + 1),
-            None => format!("--skip-lines {}", self.options.skip_lines.unwrap_or(0) + 1),
-        };
-        let advice = format!("give {flag} to leave it out, or --totals keep if it is data");
-        Err(bad_file(format!("it has the totals of the other rows, which would count twice; {advice}"))
-            .during(row_name(1)))
-    }
-
     /// An average below the totals is no data either, and would keep the totals from being judged as the last row.
     fn require_no_statistics(&self) -> Result<()> {
         let count = totals::count_statistics(self.rows());
@@ -141,7 +114,8 @@ impl RecordReader {
         }
         let before = self.bounds.len() - count * self.fields;
         let above = Rows { bounds: &self.bounds[..before], ..self.rows() };
-        if self.after_totals != Some(self.row_at(before)) && !totals::last_adds_up(above, &self.earlier) {
+        if self.after_totals != Some(self.row_at(before)) && !totals::last_adds_up(above, self.next_row == 1)
+        {
             return Ok(());
         }
         Err(bad_file(format!(
