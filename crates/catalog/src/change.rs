@@ -12,8 +12,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Refresh, ReplicaSet,
-    RestoredReceipt, Snapshot, Stored, Table, View, Worker,
+    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Reckoning, Refresh,
+    ReplicaSet, RestoredReceipt, Snapshot, Stored, Table, View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
@@ -141,12 +141,33 @@ pub enum Change {
     DropStashedHistory {
         id: u128,
     },
+    /// The changes of a transaction, which make one version. Each is checked on what those before it have made. At most
+    /// one is a correction, and its `basis` is the mark that its table had before them all.
+    Together(Vec<Self>),
+    /// Makes a table whose id is the version of an earlier entry, which was written for that alone. So one entry can make
+    /// several tables, and a view can name a table's id before either is committed.
+    CreateReserved {
+        id: u64,
+        table: Definition,
+    },
+    Reckon {
+        table_id: u64,
+        reckoning: Reckoning,
+    },
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
 pub const NO_TABLE: u64 = 0;
 
 impl Change {
+    /// What it is made of, in order.
+    pub(crate) fn parts(&self) -> &[Self] {
+        match self {
+            Self::Together(parts) => parts,
+            single => std::slice::from_ref(single),
+        }
+    }
+
     /// The same change, as it would be written today.
     pub(crate) fn updated(self) -> Self {
         let Self::FormerCorrect { correction, begun, added } = self else { return self };
@@ -205,13 +226,27 @@ impl Snapshot {
     /// Moves on to the next version. Only the parts that other snapshots share, and that change, are copied.
     pub(crate) fn apply(&mut self, change: &Change) {
         self.version += 1;
+        self.amend(change);
+    }
+
+    /// Makes a change within this version.
+    pub fn amend(&mut self, change: &Change) {
         match change {
+            Change::Together(parts) => parts.iter().for_each(|part| self.amend(part)),
+            Change::CreateReserved { id, table } => {
+                self.tables.insert(table.name.clone(), Arc::new(Table::new(*id, table.clone())));
+            }
+            Change::Reckon { table_id, reckoning } => {
+                drop(self.reckonings.insert(*table_id, reckoning.clone()))
+            }
             Change::Found { partitions, copies, .. } => {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }
             Change::CreateTable(table) => self.append(table, Vec::new(), &Provenance::default()),
             Change::DropTable { name } => {
-                self.tables.remove(name);
+                if let Some(table) = self.tables.remove(name) {
+                    self.reckonings.remove(&table.id);
+                }
                 self.restart_projections_of(name);
             }
             Change::Load { table, segments, provenance, refreshes, .. } => {

@@ -22,7 +22,7 @@ use crate::mirror::Lineage;
 use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 15;
+const FORMAT: u32 = 16;
 /// Later formats have only added kinds of entry, and fields at the end of a checkpoint, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
@@ -206,7 +206,16 @@ struct Version {
     /// The version before is older by at least this much.
     gap: Duration,
     swap: Option<Arc<Swap>>,
-    revision: Option<Arc<Revision>>,
+    revisions: Vec<Arc<Revision>>,
+    /// The segments that one part of its entry brought and another took away, so that no snapshot has them.
+    passing: Vec<Arc<Stored>>,
+}
+
+impl Version {
+    fn new(snapshot: Arc<Snapshot>) -> Self {
+        let (nonce, gap, swap, revisions, passing) = Default::default();
+        Self { snapshot, nonce, known_since: Instant::now(), gap, swap, revisions, passing }
+    }
 }
 
 /// The nonces of the entries that made the empty tables and the views, which outlast those entries. They are not stored: only
@@ -260,15 +269,7 @@ impl Default for History {
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
         let makers = Makers { known_after: snapshot.version, ..Makers::default() };
-        let version = Version {
-            snapshot,
-            nonce: None,
-            known_since: Instant::now(),
-            gap: Duration::ZERO,
-            swap: None,
-            revision: None,
-        };
-        Self { lasting, versions: Vector::unit(version), departed: HashMap::new(), makers }
+        Self { lasting, versions: Vector::unit(Version::new(snapshot)), departed: HashMap::new(), makers }
     }
 
     /// Whether any snapshot that can still be read has the segment.
@@ -323,13 +324,17 @@ impl History {
 
     /// A segment with the holders that it last had, if any snapshot that can still be read has it.
     pub fn last_seen(&self, id: SegmentId) -> Option<Arc<Stored>> {
-        let departed = || self.version(*self.departed.get(&id)?)?.snapshot.segment(id);
+        let departed = || {
+            let last = *self.departed.get(&id)?;
+            let passing = || self.version(last + 1)?.passing.iter().find(|stored| stored.info.id == id);
+            self.version(last)?.snapshot.segment(id).or_else(passing)
+        };
         self.latest().segment(id).or_else(departed).cloned()
     }
 
     /// The oldest snapshot, and the loads and corrections of a table since.
     pub fn revisions(&self, table_id: u64) -> (Arc<Snapshot>, Vec<Arc<Revision>>) {
-        let revisions = self.versions.iter().skip(1).filter_map(|version| version.revision.clone());
+        let revisions = self.versions.iter().skip(1).flat_map(|version| version.revisions.iter().cloned());
         (self.versions[0].snapshot.clone(), revisions.filter(|it| it.table_id == table_id).collect())
     }
 
@@ -341,7 +346,7 @@ impl History {
     /// The id of the table that has had this load after version `since`, and had this name at the time.
     pub fn table_loaded(&self, table: &str, load_id: &str, since: u64) -> Option<u64> {
         self.after(since).find_map(|version| {
-            let load = version.revision.as_ref().filter(|it| it.load_id.as_deref() == Some(load_id))?;
+            let load = version.revisions.iter().find(|it| it.load_id.as_deref() == Some(load_id))?;
             (version.snapshot.tables.get(table)?.id == load.table_id).then_some(load.table_id)
         })
     }
@@ -377,8 +382,8 @@ impl History {
             return Err(Error::user("table_changed", message));
         }
         let undoes =
-            |it: &Revision| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
-        if self.after(since).filter_map(|version| version.revision.as_deref()).any(undoes) {
+            |it: &Arc<Revision>| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
+        if self.after(since).flat_map(|version| &version.revisions).any(undoes) {
             let message = format!("load {load_id} was undone while this attempt at it was under way");
             return Err(Error::user("load_undone", message));
         }
@@ -432,7 +437,7 @@ impl History {
         };
         let own_loads = loads.iter().filter(|load| self.receipt(name, load).is_some()).count();
         let is_own_change = |(since, corrects): (u64, bool)| {
-            let revisions = self.after(since).filter_map(|version| version.revision.as_deref());
+            let revisions = self.after(since).flat_map(|version| &version.revisions);
             revisions.filter(|it| it.table_id == *id && it.load_id.is_none()).count() <= usize::from(corrects)
         };
         self.receipts_of(*id).count() == own_loads
@@ -468,19 +473,43 @@ impl History {
         let entry = Entry { change: entry.change.updated(), ..entry };
         let before = self.latest().clone();
         self.makers.note(&entry, &before);
-        let mut snapshot = Snapshot::clone(&before);
-        snapshot.apply(&entry.change);
-        let Snapshot { version, tables, .. } = &snapshot;
+        let version = before.version + 1;
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
-            self.lasting.lineage.0.push((*version, entry.nonce));
+            self.lasting.lineage.0.push((version, entry.nonce));
         }
-        match &entry.change {
+        let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
+        let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(before) };
+        entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
+        made.passing.retain(|stored| self.departed.get(&stored.info.id) == Some(&(version - 1)));
+        made.passing.shrink_to_fit();
+        self.versions.push_back(made);
+    }
+
+    /// For checking the next part of a [`Change::Together`]. Its tables keep their marks, as a correction's basis needs.
+    pub(crate) fn suppose(&mut self, part: &Change) {
+        let now = Arc::make_mut(&mut self.versions.back_mut().expect("a history is never empty").snapshot);
+        let before = now.tables.clone();
+        now.amend(part);
+        if let Change::Load { table, .. } = part
+            && let Some(old) = before.get(&table.name)
+        {
+            Arc::make_mut(&mut now.tables[&table.name]).last_loads = old.last_loads;
+        }
+    }
+
+    /// Adds one part of an entry to the version that is to follow the latest.
+    fn take_in(&mut self, change: &Change, made: &mut Version) {
+        let (before, last) = (made.snapshot.clone(), self.latest().version);
+        let mut snapshot = Snapshot { version: last + 1, ..Snapshot::clone(&before) };
+        snapshot.amend(change);
+        let Snapshot { version, tables, .. } = &snapshot;
+        match change {
             Change::Found { cluster, secret, .. } => {
                 (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
             }
             Change::DropTable { name } => {
                 let segments = before.tables.get(name).into_iter().flat_map(|table| table.segments.iter());
-                self.departed.extend(segments.map(|stored| (stored.info.id, before.version)));
+                self.departed.extend(segments.map(|stored| (stored.info.id, last)));
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
@@ -490,37 +519,31 @@ impl History {
             }
             _ => {}
         }
-        if let Some((table, id, receipt)) = self.load_in(&entry.change) {
+        if let Some((table, id, receipt)) = self.load_in(change) {
             self.lasting.hand_over(awaiting(id), tables[table].id);
             self.lasting.receipts.insert((tables[table].id, xxh3_128(id.as_bytes())), receipt);
         }
-        if let Change::Correct { correction, .. } = &entry.change
+        if let Change::Correct { correction, .. } = change
             && let Some(table) = before.tables.values().find(|table| table.id == correction.table_id)
             && table.schema != correction.table.schema
         {
             self.lasting.remember(table.id, *version, table.definition());
         }
-        if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
+        if matches!(change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
             // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
             let stays = |id| id > *version || tables.values().any(|table| table.id == id);
             self.lasting.retain_former(|id, _| stays(id));
             self.lasting.retain_receipts(|id, _| stays(id));
         }
-        let swap = Swap::in_change(&entry.change).map(Arc::new);
-        self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));
-        self.departed
-            .extend(left_projections(&before, &snapshot, &entry.change).map(|id| (id, before.version)));
-        let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
-        let revision = Revision::in_change(&entry.change, &before, &snapshot).map(Arc::new);
-        let (snapshot, nonce) = (Arc::new(snapshot), Some(entry.nonce));
-        self.versions.push_back(Version {
-            snapshot,
-            nonce,
-            known_since: Instant::now(),
-            gap,
-            swap,
-            revision,
-        });
+        let swap = Swap::in_change(change).map(Arc::new);
+        self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, last)));
+        self.departed.extend(left_projections(&before, &snapshot, change).map(|id| (id, last)));
+        if let Some(revision) = Revision::in_change(change, &before, &snapshot) {
+            let table = tables.values().find(|table| table.id == revision.table_id);
+            made.passing.extend(revision.loaded.iter().filter_map(|&id| table?.segments.get(id).cloned()));
+            made.revisions.push(Arc::new(revision));
+        }
+        (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));
     }
 
     /// The table, the id and the receipt of the load that the next change makes, if it makes one.
@@ -616,15 +639,19 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
-    encode(&(snapshot, lasting, &snapshot.replicas, &snapshot.stashed_history))
+    encode(&(snapshot, lasting, &snapshot.replicas, &snapshot.stashed_history, &snapshot.reckonings))
 }
 
 fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
-    if record.first_chunk().is_some_and(|format| u32::from_le_bytes(*format) < 15) {
-        return decode(record);
+    let (snapshot, lasting, replicas, stashed_history, reckonings);
+    match record.first_chunk().map(|format| u32::from_le_bytes(*format)) {
+        Some(..15) => return decode(record),
+        Some(15) => {
+            ((snapshot, lasting, replicas, stashed_history), reckonings) = (decode(record)?, OrdMap::new())
+        }
+        _ => (snapshot, lasting, replicas, stashed_history, reckonings) = decode(record)?,
     }
-    let (snapshot, lasting, replicas, stashed_history) = decode(record)?;
-    Ok((Snapshot { replicas, stashed_history, ..snapshot }, lasting))
+    Ok((Snapshot { replicas, stashed_history, reckonings, ..snapshot }, lasting))
 }
 
 /// The record's value, still encoded.

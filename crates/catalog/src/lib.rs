@@ -59,7 +59,7 @@ pub use revision::{
 pub use segments::Segments;
 pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary};
 pub use signature::Signer;
-pub use snapshot::{Snapshot, Stored, Table, Worker};
+pub use snapshot::{Reckoning, Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
 pub use view::{Origin, View};
 pub use viewer::{Viewer, Viewpoint};

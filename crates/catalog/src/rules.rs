@@ -19,7 +19,25 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::CreateView { name, view, or_replace: true } if let Some(old) = now.views.get(name) => {
             old.require_changeable(name, view.author())
         }
-        Change::CreateTable(table @ Definition { name, .. }) => {
+        Change::Together(parts) => {
+            let mut so_far = history.clone();
+            for part in parts {
+                check(&so_far, part)?;
+                so_far.suppose(part);
+            }
+            Ok(())
+        }
+        // Only if the catalog has lost the entry that reserved it.
+        Change::CreateReserved { id, .. }
+            if *id > now.version || now.stored_tables().any(|it| it.id == *id) =>
+        {
+            Err(Error::user("snapshot_gone", "the catalog has lost part of this transaction; run it again"))
+        }
+        Change::Reckon { table_id, .. } if now.tables.values().all(|table| table.id != *table_id) => {
+            Err(Error::user("table_changed", "the table was dropped meanwhile"))
+        }
+        Change::CreateTable(table @ Definition { name, .. })
+        | Change::CreateReserved { table: table @ Definition { name, .. }, .. } => {
             require_table_name(name)?;
             table.require_fit_time_column()?;
             now.require_unused(name)
@@ -82,6 +100,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         },
         Change::Found { .. }
         | Change::Receipts { .. }
+        | Change::Reckon { .. }
         | Change::ProposeReplicas(_)
         | Change::StashHistory { .. }
         | Change::DropStashedHistory { .. }

@@ -36,6 +36,9 @@ pub struct Snapshot {
     /// Files of the query history that stopped coordinators could not load, by id. They are stored like `replicas`.
     #[serde(skip)]
     pub stashed_history: OrdMap<u128, Arc<[u8]>>,
+    /// By the id of each table that has had a retention. They are stored like `replicas`.
+    #[serde(skip)]
+    pub reckonings: OrdMap<u64, Reckoning>,
     /// Present while a user's statement is planned on it.
     #[serde(skip)]
     pub viewpoint: Option<Viewpoint>,
@@ -59,6 +62,27 @@ pub struct Table {
     pub provenance: Arc<Provenance>,
     /// For how long its rows are kept, as an SQL interval.
     pub retention: Option<String>,
+}
+
+/// The day from which a table's retention counts back. Days are counted from 1970.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reckoning {
+    pub day: i64,
+    /// The last few that it counted from before, oldest first. They show the table's usual pace once their rows have expired.
+    pub earlier: Vec<i64>,
+    /// The table's newest day, if that lies beyond a jump which no admin has confirmed.
+    pub jumped_to: Option<i64>,
+}
+
+impl Reckoning {
+    const DAYS_REMEMBERED: usize = 16;
+
+    pub fn moved_to(&self, day: i64) -> Self {
+        let mut earlier: Vec<_> =
+            self.earlier.iter().copied().chain([self.day]).filter(|it| *it < day).collect();
+        earlier.drain(..earlier.len().saturating_sub(Self::DAYS_REMEMBERED));
+        Self { day, earlier, jumped_to: None }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -218,6 +218,7 @@ impl Snapshot {
                 | DropView { .. }
                 | Load { .. }
                 | Publish(_)
+                | Change::Together(_)
         );
         let mut views = may_matter.then(|| self.views.iter())?;
         let (name, view) =
