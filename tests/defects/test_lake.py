@@ -1247,35 +1247,32 @@ def test_a_transaction_whose_connection_ends_without_a_commit_leaves_nothing(up)
     assert cluster.sql("SHOW VIEWS") == []
 
 
-def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up):
+@pytest.mark.parametrize("ending", ["DROP TABLE t", "DELETE FROM t", "COMMIT"])
+def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up, ending):
     cluster = up(SMALL)
     with postgres(cluster) as connection:
         connection.execute("BEGIN; CREATE TABLE t (n BIGINT)")
-        cluster.sql("INSERT INTO t VALUES (1)")
-        with pytest.raises(psycopg.Error, match="outside a transaction"):
-            connection.execute("DROP TABLE t")
-        with pytest.raises(psycopg.Error, match="not rolled back"):
-            connection.execute("ROLLBACK")
+        cluster.load("t", "SELECT 1::BIGINT AS n")
+        with pytest.raises(psycopg.errors.DuplicateTable):
+            connection.execute(ending)
+        connection.execute("ROLLBACK")
         connection.execute("BEGIN; SELECT 1; ROLLBACK")
     assert cluster.sql("SELECT * FROM t") == [[1]]
 
 
-def test_a_rollback_drops_a_table_that_it_has_corrected_but_none_that_somebody_else_has(up):
+def test_a_rollback_drops_a_table_that_it_has_corrected_and_that_nobody_else_can(up):
     cluster = up(f"{SMALL} --coordinator-flag=--history-seconds=1")
-    changes = ["UPDATE {} SET n = n + 1", "DELETE FROM {} WHERE n = 2", "ALTER TABLE {} ADD COLUMN z INT", None]
-    with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(postgres(cluster)) for _ in changes]
-        for n, (connection, theirs) in enumerate(zip(connections, changes)):
-            connection.execute(f"BEGIN; CREATE TABLE t{n} AS SELECT 1 AS n UNION ALL SELECT 5")
-            connection.execute(f"UPDATE t{n} SET n = 2 WHERE n = 1")
-            if theirs:
-                cluster.sql(theirs.format(f"t{n}"))
-        # The history need not have the change any more.
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN; CREATE TABLE t AS SELECT 1 AS n UNION ALL SELECT 5")
+        connection.execute("UPDATE t SET n = 2 WHERE n = 1")
+        for theirs in ["UPDATE t SET n = n + 1", "DELETE FROM t WHERE n = 2", "ALTER TABLE t ADD COLUMN z INT"]:
+            with pytest.raises(Refused, match="unknown_table"):
+                cluster.sql(theirs)
+        # It may outlast the history.
         time.sleep(4)
-        for connection, theirs in zip(connections, changes):
-            with pytest.raises(psycopg.Error, match="not rolled back") if theirs else contextlib.nullcontext():
-                connection.execute("ROLLBACK")
-    assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["t0", "t1", "t2"]
+        assert connection.execute("SELECT * FROM t ORDER BY n").fetchall() == [(2,), (5,)]
+        connection.execute("ROLLBACK")
+    assert cluster.sql("SHOW TABLES") == []
 
 
 @pytest.mark.parametrize("own", ["changes no row", "is cancelled"])
@@ -1291,11 +1288,12 @@ def test_a_rollback_takes_nobody_elses_correction_for_one_of_its_own_that_made_n
             if own == "is cancelled":
                 connection.cancel()
             if is_theirs_too:
+                cluster.sql(f"CREATE TABLE {table} AS SELECT * FROM source")
                 cluster.sql(f"UPDATE {table} SET n = -1 WHERE n = 1")
-            assert isinstance(deleting.exception(), (psycopg.errors.QueryCanceled, type(None)))
-            with pytest.raises(psycopg.Error, match="not rolled back") if is_theirs_too else contextlib.nullcontext():
-                connection.execute("ROLLBACK")
+            assert isinstance(deleting.exception(), (psycopg.errors.QueryCanceled, psycopg.errors.DuplicateTable, type(None)))
+            connection.execute("ROLLBACK")
     assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["shared", "source"]
+    assert cluster.sql("SELECT COUNT(*), MIN(n) FROM shared") == [[300, -1]]
 
 
 def test_a_rollback_drops_no_table_that_somebody_else_has_made(up):
@@ -1335,8 +1333,7 @@ def test_a_rollback_drops_no_view_that_somebody_else_has_made_again_alike(up):
     with postgres(cluster) as connection:
         connection.execute("BEGIN; CREATE VIEW v AS SELECT 1 AS n")
         cluster.sql("CREATE OR REPLACE VIEW v AS SELECT 1 AS n")
-        with pytest.raises(psycopg.Error, match="not rolled back"):
-            connection.execute("ROLLBACK")
+        connection.execute("ROLLBACK")
     assert cluster.sql("SELECT * FROM v") == [[1]]
 
 

@@ -45,9 +45,7 @@ def test_rows_outlast_wrong_clocks_through_more_restarts_and_on_nodes_that_never
     assert count(cluster) == 101
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_rows_outlast_clocks_that_no_node_has_ever_seen_right_and_that_have_dated_a_row(up):
-    """journal/bugs/retention-and-a-wrong-clock.md shows why that stays."""
     cluster = up("--workers 2")
     cluster.manage("down")
     for node in cluster.nodes.values():

@@ -1,6 +1,5 @@
 //! One coordinator's door to the catalog: reading the log up to its end, and appending to it.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use ballpark_error::{Error, Result};
 use tokio::time::sleep;
 
 use crate::follower::{Follower, aside};
-use crate::history::{History, Lasting, decode, encode, encode_checkpoint, nonce_of};
+use crate::history::{History, Lasting, decode, encode, encode_checkpoint};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, Tail};
@@ -29,8 +28,6 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
-/// A withdrawn load has been cancelled, and goes on for a moment only. Fewer than this are ever under way at once.
-const MOST_WITHDRAWN: usize = 4096;
 
 #[derive(Clone)]
 pub enum Backend {
@@ -75,8 +72,6 @@ pub struct Catalog {
     turn: tokio::sync::Mutex<()>,
     /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
     mending: tokio::sync::Mutex<()>,
-    /// What [`nonce_of`] makes of the ids of the last loads and statements that have been withdrawn.
-    withdrawn: parking_lot::Mutex<VecDeque<u128>>,
 }
 
 impl Catalog {
@@ -124,8 +119,8 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        let (turn, mending, withdrawn) = Default::default();
-        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending, withdrawn }
+        let (turn, mending) = Default::default();
+        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending }
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
@@ -332,47 +327,27 @@ impl Catalog {
         self.append(change, true).await
     }
 
-    /// The same. If its statement has an id, the history can tell what that made, and [`Self::settle`] can withdraw it.
-    pub async fn commit_as(&self, change: Change, statement_id: Option<&str>) -> Result<Arc<Snapshot>> {
-        self.append_if(change, statement_id, true, |_| Ok(())).await
-    }
-
-    /// Once this returns, every commit that has been dropped is in [`Self::known`] or never will be. So is the load or the
-    /// statement with this id, even if it has yet to be offered here.
-    pub async fn settle(&self, id: &str) -> Result<()> {
-        self.withdrawn.lock().push_front(nonce_of(id));
-        self.withdrawn.lock().truncate(MOST_WITHDRAWN);
-        // An offer is good only for the version that it names, and this entry has that one or a later one.
-        self.commit(Change::Sweep { horizon: 0 }).await.map(drop)
-    }
-
     /// As [`Self::commit`], with one more rule.
     pub async fn commit_if(
         &self,
         change: Change,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
-        self.append_if(change, None, true, rule).await
+        self.append_if(change, true, rule).await
     }
 
     async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
-        self.append_if(change, None, must_be_confirmed, |_| Ok(())).await
+        self.append_if(change, must_be_confirmed, |_| Ok(())).await
     }
 
     async fn append_if(
         &self,
         change: Change,
-        statement_id: Option<&str>,
         must_be_confirmed: bool,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
-        let mut entry = self.follower.latest().await?.next_entry(change);
-        entry.nonce = statement_id.map_or(entry.nonce, nonce_of);
-        let id = match &entry.change {
-            Change::Load { load_id, .. } => load_id.as_deref(),
-            _ => statement_id,
-        };
+        let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
         let _turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
@@ -381,9 +356,6 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
-            if id.is_some_and(|id| self.withdrawn.lock().contains(&nonce_of(id))) {
-                return Err(Error::user("cancelled", "the change was cancelled"));
-            }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;

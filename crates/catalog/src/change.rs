@@ -322,7 +322,7 @@ impl Snapshot {
         }
     }
 
-    pub(crate) fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
+    pub fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
         let stored = |placed: &Placed| Stored {
             info: placed.info.clone(),
             holders: self.standing(&placed.copies).map(|worker| worker.name.clone()).collect(),

@@ -68,56 +68,6 @@ pub struct RestoredReceipt {
     pub digest: u128,
 }
 
-/// A table that one client has made, and what that client has done to it since.
-pub struct OwnTable {
-    name: String,
-    id: u64,
-    /// The ids of the loads that it has sent.
-    loads: Vec<String>,
-    /// The table's, after the last of its changes that has ended.
-    mark: u64,
-    /// Of a change that may not have ended: a version from before it, and whether it is a correction.
-    changing: Option<(u64, bool)>,
-}
-
-impl OwnTable {
-    /// Made empty, or by this load.
-    pub fn new(name: &str, id: u64, load_id: Option<&str>) -> Self {
-        let (loads, changing) = (Vec::from_iter(load_id.map(String::from)), load_id.map(|_| (id, false)));
-        Self { name: name.into(), id, loads, mark: 0, changing }
-    }
-
-    pub fn name(&self) -> &String {
-        &self.name
-    }
-
-    pub fn id(&self) -> u64 {
-        self.id
-    }
-
-    /// Comes before a load with this id, or else a correction. Returns the latest version, if nobody else has changed the table.
-    pub fn begin_change(&mut self, history: &History, load_id: Option<&str>) -> Option<u64> {
-        self.end_change(history);
-        let since = history.has_only(self).then(|| history.latest().version);
-        self.changing = load_id.and(since).map(|since| (since, false));
-        self.loads.extend(load_id.map(String::from));
-        since
-    }
-
-    /// A correction has no receipt, so one is taken for this client's only once that is known to have made one.
-    pub fn has_corrected(&mut self, since: Option<u64>) {
-        self.changing = since.map(|since| (since, true));
-    }
-
-    /// From now on the mark speaks for it, which outlasts the history.
-    pub fn end_change(&mut self, history: &History) {
-        if history.has_only(self) {
-            self.mark = history.latest().tables[&self.name].last_loads[0];
-        }
-        self.changing = None;
-    }
-}
-
 /// What outlives every version. Receipts are kept for as long as their table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lasting {
@@ -218,38 +168,6 @@ impl Version {
     }
 }
 
-/// The nonces of the entries that made the empty tables and the views, which outlast those entries. They are not stored: only
-/// a transaction asks, and it ends with its coordinator.
-#[derive(Clone, Default)]
-struct Makers {
-    /// What was made up to this version came in a checkpoint.
-    known_after: u64,
-    tables: HashMap<u64, u128>,
-    /// One that took the place of another has none, since dropping it would not bring that back.
-    views: HashMap<String, u128>,
-}
-
-impl Makers {
-    fn note(&mut self, Entry { nonce, change, .. }: &Entry, before: &Snapshot) {
-        match change {
-            Change::CreateTable(_) => _ = self.tables.insert(before.version + 1, *nonce),
-            Change::DropTable { name } if let Some(table) = before.tables.get(name) => {
-                self.tables.remove(&table.id);
-            }
-            Change::CreateView { name, .. } if !before.views.contains_key(name) => {
-                self.views.insert(name.clone(), *nonce);
-            }
-            Change::CreateView { name, .. } | Change::DropView { name } => _ = self.views.remove(name),
-            _ => {}
-        }
-    }
-}
-
-/// Of the entry of a statement that has an id, which is random.
-pub(crate) fn nonce_of(statement_id: &str) -> u128 {
-    xxh3_128(statement_id.as_bytes())
-}
-
 #[derive(Clone)]
 pub struct History {
     pub(crate) lasting: Lasting,
@@ -257,7 +175,6 @@ pub struct History {
     versions: Vector<Version>,
     /// The segments that have left the catalog, each with the last version that has it.
     departed: HashMap<SegmentId, u64>,
-    makers: Makers,
 }
 
 impl Default for History {
@@ -268,8 +185,7 @@ impl Default for History {
 
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
-        let makers = Makers { known_after: snapshot.version, ..Makers::default() };
-        Self { lasting, versions: Vector::unit(Version::new(snapshot)), departed: HashMap::new(), makers }
+        Self { lasting, versions: Vector::unit(Version::new(snapshot)), departed: HashMap::new() }
     }
 
     /// Whether any snapshot that can still be read has the segment.
@@ -407,42 +323,11 @@ impl History {
         Some(Definition { name: table.into(), ..former.clone() })
     }
 
-    /// Whether the view is the one that the statement with this id added. `None` if that cannot be told.
-    pub fn is_view_of(&self, view: &str, statement_id: &str) -> Option<bool> {
-        self.makers.views.get(view).map(|nonce| *nonce == nonce_of(statement_id))
-    }
-
-    /// The id of the table that the statement with this id made empty, unless that has been dropped.
-    pub fn table_made_by(&self, statement_id: &str) -> Option<u64> {
-        let wanted = nonce_of(statement_id);
-        self.makers.tables.iter().find(|(_, nonce)| **nonce == wanted).map(|(id, _)| *id)
-    }
-
-    /// Whether the maker of every table that is later than this version is known.
-    pub fn knows_makers_after(&self, version: u64) -> bool {
-        self.makers.known_after <= version
-    }
-
     /// Whether the table has had no load, and no other columns, since the load that made it.
     pub fn is_as_made(&self, table_id: u64) -> bool {
         let mut receipts = self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX));
         receipts.all(|(_, receipt)| receipt.version <= table_id)
             && self.lasting.former.range((table_id, table_id + 1)..=(table_id, u64::MAX)).next().is_none()
-    }
-
-    /// Whether the table still has its name, and has had no change but its maker's.
-    pub fn has_only(&self, OwnTable { name, id, loads, mark, changing }: &OwnTable) -> bool {
-        let Some(table) = self.latest().tables.get(name).filter(|table| table.id == *id) else {
-            return false;
-        };
-        let own_loads = loads.iter().filter(|load| self.receipt(name, load).is_some()).count();
-        let is_own_change = |(since, corrects): (u64, bool)| {
-            let revisions = self.after(since).flat_map(|version| &version.revisions);
-            revisions.filter(|it| it.table_id == *id && it.load_id.is_none()).count() <= usize::from(corrects)
-        };
-        self.receipts_of(*id).count() == own_loads
-            && table.retention.is_none()
-            && (table.last_loads[0] == *mark || changing.is_some_and(is_own_change))
     }
 
     /// Of a table's loads, each with what the table then was, if its columns have been changed since.
@@ -472,7 +357,6 @@ impl History {
     fn push(&mut self, entry: Entry) {
         let entry = Entry { change: entry.change.updated(), ..entry };
         let before = self.latest().clone();
-        self.makers.note(&entry, &before);
         let version = before.version + 1;
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
             self.lasting.lineage.0.push((version, entry.nonce));

@@ -43,7 +43,7 @@ pub use access::{
 };
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
-pub use history::{Fingerprint, History, OwnTable, Receipt, RestoredReceipt};
+pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};

@@ -13,6 +13,7 @@ mod projection;
 mod query;
 mod reachability;
 mod task;
+mod transaction;
 mod upkeep;
 mod witness;
 mod worker;
@@ -29,6 +30,7 @@ pub use load::{Import, LoadRequest, Loaded, OUTSIDE_RANGE, Publish, Replacing, R
 pub use membership::has_joined;
 pub use projection::LayoutOptions;
 pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, SnapshotId, State, Unread, Update};
+pub use transaction::{Draft, Effect, InTransaction};
 pub use upkeep::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, UpkeepOptions, UpkeepStatus, ViewsToRestore,
 };

@@ -15,7 +15,7 @@ pub struct Audit {
     coordinator: Arc<Coordinator>,
     began: Instant,
     pub entry: HistoryEntry,
-    /// That of a statement, until its outcome is known.
+    /// That of a statement or a change, until its outcome is known.
     pub unfinished: Option<Cancellation>,
 }
 
@@ -31,7 +31,9 @@ impl Gateway {
 
 impl Audit {
     pub async fn of<T>(&mut self, action: impl Future<Output = Result<T>>) -> Result<T> {
-        action.await.inspect(|_| self.entry.outcome = "done".into()).inspect_err(|error| self.refused(error))
+        let outcome = action.await.inspect_err(|error| self.refused(error));
+        self.unfinished = None;
+        outcome.inspect(|_| self.entry.outcome = "done".into())
     }
 
     pub fn refused(&mut self, error: &Error) {

@@ -34,6 +34,6 @@ pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
 pub use listen::{Tls, serve};
 pub use oidc::OidcOptions;
 pub use seal::Seal;
-pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
+pub use status::{ColumnStatus, Jump, NodeStatus, Status, TableStatus};
 pub use text::{only_reads, parse_share, statements, tokens};
 pub use tokens::{Tokens, parse_role};

@@ -22,7 +22,7 @@ pub struct Relation {
 
 impl Gateway {
     pub async fn relations(&self, caller: &Caller) -> Result<Vec<Relation>> {
-        let snapshot = self.coordinator.snapshot_to_read(false).await?;
+        let snapshot = caller.with_own_changes(self.coordinator.snapshot_to_read(false).await?)?;
         caller.require_not_shut_out(&snapshot.access)?;
         let (visible, all) = (caller.visible(&snapshot), caller.sight_of(&snapshot, &snapshot));
         let role = caller.role;

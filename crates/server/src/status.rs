@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_cluster::{Caller, Coordinator, RunningQuery, UpkeepStatus};
 use futures::future::join_all;
@@ -55,6 +56,24 @@ pub struct TableStatus {
     pub short_of_copies: usize,
     /// Those among them with no copy that answers.
     pub unreachable: usize,
+    /// Present while its retention holds rows back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jump: Option<Jump>,
+}
+
+/// A jump of a table's newest day, which no admin has confirmed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Jump {
+    pub from: String,
+    pub to: String,
+}
+
+impl Jump {
+    fn of(table: &Table, snapshot: &Snapshot) -> Option<Self> {
+        let reckoning = table.retention.as_ref().and(snapshot.reckonings.get(&table.id))?;
+        let date = |day: i64| Some(date32_to_datetime(day.try_into().ok()?)?.date().to_string());
+        Some(Self { from: date(reckoning.day)?, to: date(reckoning.jumped_to?)? })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -106,7 +125,11 @@ impl Status {
                 .count(),
             copies,
             coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
-            tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),
+            tables: snapshot
+                .tables
+                .values()
+                .map(|table| TableStatus::new(table, &snapshot, &up, copies))
+                .collect(),
             workers,
             upkeep: upkeep.ok().flatten(),
             queries,
@@ -132,7 +155,7 @@ fn wanted_copies(snapshot: &Snapshot) -> usize {
 }
 
 impl TableStatus {
-    fn new(table: &Table, up: &HashSet<&str>, wanted: usize) -> Self {
+    fn new(table: &Table, snapshot: &Snapshot, up: &HashSet<&str>, wanted: usize) -> Self {
         let name_of = |column| table.schema.field(column).name().clone();
         let columns = table.schema.fields().iter().map(|field| ColumnStatus {
             name: field.name().clone(),
@@ -148,6 +171,7 @@ impl TableStatus {
             segments: table.segments.len(),
             short_of_copies: 0,
             unreachable: 0,
+            jump: Jump::of(table, snapshot),
         };
         for stored in table.segments.iter() {
             let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();

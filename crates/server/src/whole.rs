@@ -70,22 +70,16 @@ impl Gateway {
         })
     }
 
-    /// As [`Self::whole`], for a change. Any rows that it adds are a load with this id. Also returns its words on what it did.
+    /// As [`Self::whole`], for a change.
     pub async fn change(
         &self,
         sql: &str,
-        load_id: &str,
         cancellation: &Cancellation,
         caller: &Caller,
         earshot: Earshot,
-    ) -> Result<(Whole, String)> {
-        let request = QueryRequest {
-            load_id: Some(load_id.into()),
-            cancellation: Some(cancellation.clone()),
-            ..QueryRequest::new(sql)
-        };
-        let last = self.last_of(request, caller, earshot).await?;
-        Ok((of_a_change(&last), lines_of(&last).next().unwrap_or_default().into()))
+    ) -> Result<Whole> {
+        let request = QueryRequest { cancellation: Some(cancellation.clone()), ..QueryRequest::new(sql) };
+        Ok(of_a_change(&self.last_of(request, caller, earshot).await?))
     }
 
     pub async fn whole(

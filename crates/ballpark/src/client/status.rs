@@ -1,7 +1,7 @@
 //! `ballpark status`: what is wrong first, then the nodes, the tables and the running queries.
 
 use ballpark_cluster::UpkeepStatus;
-use ballpark_server::{NodeStatus, Status};
+use ballpark_server::{Jump, NodeStatus, Status};
 use console::{Alignment, style, truncate_str};
 use indicatif::HumanBytes;
 
@@ -81,6 +81,15 @@ fn summary(status: &Status) -> Vec<String> {
         lines.push(style(format!("{unreachable} segments have no copy that answers.")).red().to_string());
     }
     lines.push(repair(status));
+    for table in tables {
+        let (name, Some(Jump { from, to })) = (printable(&table.name), &table.jump) else { continue };
+        let warning = format!(
+            "The newest day of {name} has jumped from {from} to {to}, so its retention still counts from {from}, and holds older \
+             rows back. Undo or delete the newer rows, or confirm them: ALTER TABLE {} SET (newest_day = '{to}')",
+            ballpark_sql::quoted(&name)
+        );
+        lines.push(style(warning).yellow().to_string());
+    }
     if status.segments_to_split > 0 {
         lines.push(format!(
             "{} segments have yet to be split among those partitions.",

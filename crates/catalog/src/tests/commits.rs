@@ -225,24 +225,27 @@ async fn restored_receipts_outlast_a_checkpoint_from_the_middle_of_their_restore
 }
 
 #[tokio::test]
-async fn a_load_that_has_been_withdrawn_does_not_go_in() {
-    let (_dir, catalog) = cluster().await;
-    let late = load(&catalog, Some("late"), &segment(5, &[0, 2]));
-    catalog.settle("late").await.unwrap();
-    assert_eq!(catalog.commit(late).await.unwrap_err().code, "cancelled");
-}
+async fn changes_that_come_together_make_one_version_or_none() {
+    let (dir, catalog) = cluster().await;
+    let mut parts = Vec::new();
+    for name in ["t", "other"] {
+        let id = catalog.commit(Change::Sweep { horizon: 0 }).await.unwrap().version;
+        parts.push(Change::CreateReserved {
+            id,
+            table: Definition { name: name.into(), ..table(DataType::Int64) },
+        });
+    }
+    parts.push(load(&catalog, Some("ours"), &segment(5, &[0, 2])));
+    let before = catalog.known().version;
+    let spoilt = parts.iter().cloned().chain([Change::DropTable { name: "absent".into() }]).collect();
+    assert_eq!(catalog.commit(Change::Together(spoilt)).await.unwrap_err().code, "unknown_table");
+    assert!(catalog.latest().await.unwrap().tables.is_empty());
 
-#[tokio::test]
-async fn a_statement_is_known_by_what_it_made_after_its_entry_has_gone_and_can_be_withdrawn() {
-    let (_dir, catalog) = cluster().await;
-    let create = Change::CreateTable(table(DataType::Int64));
-    catalog.settle("late").await.unwrap();
-    assert_eq!(catalog.commit_as(create.clone(), Some("late")).await.unwrap_err().code, "cancelled");
-    let id = catalog.commit_as(create, Some("ours")).await.unwrap().version;
-    catalog.commit(Change::Sweep { horizon: 0 }).await.unwrap();
-    catalog.forget_older_than(Duration::ZERO).await.unwrap();
-    assert!(catalog.oldest() > id);
-    assert_eq!(["ours", "late"].map(|it| catalog.referenced().table_made_by(it)), [Some(id), None]);
+    catalog.commit(Change::Together(parts)).await.unwrap();
+    let catalog = open(&dir).await.unwrap();
+    let now = catalog.known();
+    assert_eq!((now.version, now.tables["t"].id, now.tables["other"].id), (before + 1, before - 1, before));
+    assert_eq!((now.tables["t"].rows(), catalog.receipt("t", "ours").map(|it| it.rows)), (5, Some(5)));
 }
 
 /// A refusal would have the files of a committed load cleared away.

@@ -32,6 +32,9 @@ pub struct Caller {
     /// that a token is shown.
     #[serde(skip)]
     pub needs_prefix: bool,
+    /// Present for a statement that may be one of several which take effect together.
+    #[serde(skip)]
+    pub transaction: Option<crate::InTransaction>,
     /// The limit that the caller's connection has set itself. It cannot lift the one that an admin has set.
     #[serde(skip)]
     pub statement_timeout: Option<Duration>,
@@ -47,6 +50,7 @@ impl Caller {
             role,
             groups: Vec::new(),
             needs_prefix: false,
+            transaction: None,
             statement_timeout: None,
             snapshot: None,
         }

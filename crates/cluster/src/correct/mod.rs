@@ -8,9 +8,9 @@
 //! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
 //! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
+mod jumps;
 mod replay;
 mod retention;
-mod take_back;
 mod undo;
 
 use std::collections::{HashMap, HashSet};
@@ -30,7 +30,7 @@ pub(crate) use self::retention::NewestDays;
 use crate::copies::{Fleet, blocking, with};
 use crate::load::{Build, Delivery, Source, stretches};
 use crate::query::until;
-use crate::{Cancellation, Coordinator, Located, WorkerNode};
+use crate::{Caller, Cancellation, Coordinator, Draft, Located, WorkerNode};
 
 const EXAMINED_AT_ONCE: usize = 64;
 /// Segments of one partition are rewritten together, up to so many rows.
@@ -43,11 +43,13 @@ const ATTEMPTS: usize = 100;
 pub(crate) struct Besides {
     pub publication: Option<Publication>,
     pub forgets_files: bool,
-    /// What a retention went by. The rows are deleted only if that still holds.
-    pub expired: Option<retention::Expiry>,
+    /// What a retention went by, and the day that it counted back from. The rows are deleted only if that still holds.
+    pub expired: Option<(retention::Expiry, i64)>,
     /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
     pub cancellation: Cancellation,
+    /// Whose statement it is. What their transaction has added is corrected too, and committed in the same entry.
+    pub writer: Option<Caller>,
 }
 
 pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -72,11 +74,7 @@ impl Correcting<'_> {
 impl Coordinator {
     /// Returns how many rows matched, once the change is as safe as an acknowledged load.
     pub(crate) async fn correct(&self, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
-        let correcting = |plan: CorrectionPlan| Correcting {
-            delivery: Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone()),
-            matches: plan.known_matches.clone(),
-            plan,
-        };
+        let correcting = |plan| self.correcting(plan);
         let known = self.catalog.known();
         let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows());
         let projections =
@@ -97,6 +95,20 @@ impl Coordinator {
         outcome
     }
 
+    /// Corrects a table that only this draft has.
+    pub(crate) async fn correct_in_draft(&self, draft: &Draft, plan: &CorrectionPlan) -> Result<u64> {
+        let mut own = self.correcting(plan.clone());
+        let removed = self.rewrite(&mut own, &plan.table, &self.catalog.known()).await?;
+        let rows = removed.iter().map(|id| own.matches[id]).sum();
+        draft.correct(plan.table.id, &plan.becomes, own.delivery.hand_over(0), &removed);
+        Ok(rows)
+    }
+
+    fn correcting(&self, plan: CorrectionPlan) -> Correcting<'_> {
+        let delivery = Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone());
+        Correcting { delivery, matches: plan.known_matches.clone(), plan }
+    }
+
     async fn attempt_correction(
         &self,
         own: &mut Correcting<'_>,
@@ -105,12 +117,17 @@ impl Coordinator {
     ) -> Result<u64> {
         self.catalog.latest().await?;
         let history = self.catalog.referenced();
-        let snapshot = history.latest().clone();
+        let shared = history.latest().clone();
+        let basis = shared.tables.get(&own.plan.table.name).map_or(0, |table| table.last_loads[0]);
+        let snapshot = match &besides.writer {
+            Some(writer) => writer.with_own_changes(shared)?,
+            None => shared,
+        };
         let table = own.table_in(&snapshot)?;
         // Of the very version that is examined. An undo may land meanwhile, and only a commit finds that out.
         let may_get_rows_back = undo::may_get_rows_back(&history, table);
         drop(history);
-        if besides.expired.as_ref().is_some_and(|expiry| !expiry.holds_for(table)) {
+        if besides.expired.as_ref().is_some_and(|(expiry, _)| !expiry.holds_for(table)) {
             return Ok(0);
         }
         self.require_hosts(&snapshot)?;
@@ -154,6 +171,7 @@ impl Coordinator {
             None => None,
         };
         let correction = Correction {
+            basis,
             table: own.plan.becomes.clone(),
             removed,
             forgotten_files: files.cloned().collect(),
@@ -163,12 +181,19 @@ impl Coordinator {
             ..Correction::of(table)
         };
         let (begun, added) = own.delivery.confirm_patiently().await?;
-        let record = |rewrite| replay::record(rewrite, own.delivery.apart_among(&added));
+        let counted_from = besides.expired.as_ref().map(|(_, day)| *day);
+        let record = |rewrite| replay::record(rewrite, own.delivery.apart_among(&added), counted_from);
         let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
         let change =
             Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
+        let change = match &besides.writer {
+            Some(writer) => self.after_draft(writer, change).await?,
+            None => change,
+        };
         besides.cancellation.begin_commit()?;
-        self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
+        let version = own.delivery.commit(change).await?;
+        besides.writer.iter().filter_map(Caller::draft).for_each(Draft::mark_committed);
+        self.witness_load(version).await.map(|()| rows)
     }
 
     /// How many rows of its table a correction would leave as they are. Nothing is changed.

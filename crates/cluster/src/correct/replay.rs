@@ -6,6 +6,8 @@
 //!
 //! An UPDATE to `random()` cannot be made again. So it puts the rows that it changes in segments of their own, and counts as
 //! a deletion of those rows and a load of these segments.
+//!
+//! An expiry is made again only if the table has a row of the day that it counted back from, even without the load.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -26,10 +28,13 @@ const MOST_RECORDED_BYTES: usize = 1 << 20;
 /// Begins the record of a deletion and the segments that take its rows' place. No `Rewrite` begins so, and an earlier
 /// release therefore takes it for one that cannot be made again.
 const WITH_SEGMENTS: [u8; 10] = [0xff; 10];
+/// Begins the record of an expiry in the same way.
+const EXPIRY: [u8; 10] = [0xfe; 10];
 
 /// What the catalog keeps of a rewrite. `apart` has the rows that it changed, if it would give other values the next time.
-pub(super) fn record(rewrite: &Rewrite, apart: Vec<SegmentId>) -> Vec<u8> {
+pub(super) fn record(rewrite: &Rewrite, apart: Vec<SegmentId>, counted_from: Option<i64>) -> Vec<u8> {
     let record = match rewrite.condition {
+        _ if let Some(day) = counted_from => postcard::to_stdvec(&(EXPIRY, day, rewrite)).ok(),
         _ if rewrite.is_repeatable() => postcard::to_stdvec(rewrite).ok(),
         Some(_) => postcard::to_stdvec(&(WITH_SEGMENTS, rewrite.deletion(), apart)).ok(),
         None => None,
@@ -43,13 +48,26 @@ struct Recorded {
     apart: Option<Vec<SegmentId>>,
 }
 
+/// The day that an expiry counted back from, and the rest of its record.
+fn split_expiry(record: &[u8]) -> Option<(i64, &[u8])> {
+    postcard::take_from_bytes(record.strip_prefix(&EXPIRY)?).ok()
+}
+
+/// `None` unless the revision is an expiry.
+pub(super) fn counted_from(revision: &Revision) -> Option<i64> {
+    Some(split_expiry(revision.rewrite.as_ref()?)?.0)
+}
+
 /// Fails if the revision cannot be made again without the load.
 fn recorded(revision: &Revision) -> Result<Option<Recorded>> {
     let read = |record: &[u8]| match record.strip_prefix(&WITH_SEGMENTS) {
         Some(rest) => {
             postcard::from_bytes(rest).map(|(rewrite, apart)| Recorded { rewrite, apart: Some(apart) })
         }
-        None => postcard::from_bytes(record).map(|rewrite| Recorded { rewrite, apart: None }),
+        None => {
+            let record = split_expiry(record).map_or(record, |(_, rest)| rest);
+            postcard::from_bytes(record).map(|rewrite| Recorded { rewrite, apart: None })
+        }
     };
     let recorded = revision.rewrite.as_deref().map(read).transpose();
     match recorded
@@ -97,12 +115,20 @@ impl Coordinator {
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
-            if let Some(Recorded { rewrite, apart }) = rewrite {
+            let counted_from = counted_from(revision);
+            let stands = match counted_from {
+                Some(day) => {
+                    self.has_row_of(&self.with_segments(table, &replay.segments, now).await, day, now).await?
+                }
+                None => true,
+            };
+            if let Some(Recorded { rewrite, apart }) = rewrite.filter(|_| stands) {
                 // Columns may have been renamed since.
                 let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
                 let (mut matches, delivery) =
                     (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
                 if revision.version > load.version
+                    && counted_from.is_none()
                     && !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty()
                 {
                     return Err(too_late("its rows have been corrected since"));
@@ -131,7 +157,12 @@ impl Coordinator {
     }
 
     /// Repair goes on copying segments that have left the table, and the catalog does not say where to.
-    async fn with_segments(&self, table: &Table, segments: &Segments, now: &Arc<Snapshot>) -> Table {
+    pub(super) async fn with_segments(
+        &self,
+        table: &Table,
+        segments: &Segments,
+        now: &Arc<Snapshot>,
+    ) -> Table {
         let located = self.locate(segments.values().cloned().collect(), now).await;
         Table { segments: located.into_iter().collect(), ..table.clone() }
     }

@@ -3,14 +3,19 @@
 //! Age is counted back from the table's newest row that is not dated after today. That row always stays, so neither a clock
 //! that is ahead nor rows dated in the far future can empty a table, nor both together. The limit moves a day at a time, so
 //! the segments that straddle it are rewritten once a day, and the rest are dropped unread.
+//!
+//! The catalog keeps the day that was last counted from. If the newest day `jumps` away from that, counting stays there until
+//! an admin confirms the new one.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::AsArray;
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, Int64Type};
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, date32_to_datetime};
-use ballpark_catalog::{Snapshot, Table};
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, date32_to_datetime};
+use ballpark_catalog::{Change, History, Reckoning, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentId;
@@ -18,18 +23,20 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Besides;
+use super::{Besides, jumps};
+use crate::load::Delivery;
 use crate::{Coordinator, exact};
 
 /// Segments that are out of reach hold up the other tables for no longer.
 const READ_WITHIN: Duration = Duration::from_secs(300);
+/// A table that has jumped is read again whenever it has changed, but rests for so many times as long as that takes.
+const REST: u32 = 20;
 
 /// All that decides which of a table's rows are due. Days are counted from 1970.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Expiry {
     retention: String,
     column: String,
-    units_in_a_day: i64,
     today: i64,
     /// The last day up to today on which the segments' statistics show a row.
     known: Option<i64>,
@@ -37,19 +44,36 @@ pub(crate) struct Expiry {
     unsure: Vec<SegmentId>,
 }
 
-/// By table, the newest day that was last found by reading, and for what.
+/// By table, what has been found by reading.
 #[derive(Default)]
-pub(crate) struct NewestDays(Mutex<HashMap<u64, (Expiry, Option<i64>)>>);
+pub(crate) struct NewestDays(Mutex<HashMap<u64, Found>>);
+
+#[derive(Clone, Default)]
+struct Found {
+    /// The newest day, and for what.
+    newest: Option<(Expiry, Option<i64>)>,
+    /// The reckoning that its days led to, the table's mark then, and when they may be read again.
+    followed: Option<(Reckoning, u64, Instant)>,
+}
+
+/// The first and the last day on which a segment has a row.
+fn days_of(stored: &Stored, table: &Table) -> Option<(i64, i64)> {
+    let at = table.time_column?;
+    let units = if *table.schema.field(at).data_type() == DataType::Date32 { 1 } else { MICROSECONDS_IN_DAY };
+    let (first, last) = stored.info.columns.of(at).range?;
+    Some((first.div_euclid(units), last.div_euclid(units)))
+}
 
 impl Expiry {
     fn of(table: &Table, today: i64) -> Option<Self> {
-        let (retention, at) = (table.retention.clone()?, table.time_column?);
-        let column = table.schema.field(at);
-        let units_in_a_day = if *column.data_type() == DataType::Date32 { 1 } else { MICROSECONDS_IN_DAY };
+        Self::under(table.retention.clone()?, table, today)
+    }
+
+    fn under(retention: String, table: &Table, today: i64) -> Option<Self> {
+        let column = table.schema.field(table.time_column?);
         let (mut known, mut unsure) = (None, Vec::new());
         for stored in table.segments.iter() {
-            let Some((first, last)) = stored.info.columns.of(at).range else { continue };
-            let (first, last) = (first.div_euclid(units_in_a_day), last.div_euclid(units_in_a_day));
+            let Some((first, last)) = days_of(stored, table) else { continue };
             known = known.max([last, first].into_iter().find(|day| *day <= today));
             if first < today && today < last {
                 unsure.push(stored.info.id);
@@ -58,7 +82,13 @@ impl Expiry {
         if known == Some(today) {
             unsure.clear();
         }
-        Some(Self { retention, column: quoted(column.name()), units_in_a_day, today, known, unsure })
+        Some(Self { retention, column: quoted(column.name()), today, known, unsure })
+    }
+
+    /// Roughly, and 0 for a spelling that only the planner knows.
+    fn days_kept(&self) -> i64 {
+        let kept = parse_interval_month_day_nano(&self.retention).unwrap_or_default();
+        i64::from(kept.months) * 30 + i64::from(kept.days) + kept.nanoseconds / NANOSECONDS_IN_DAY
     }
 
     pub(super) fn holds_for(&self, table: &Table) -> bool {
@@ -86,12 +116,16 @@ impl Coordinator {
         for table in snapshot.tables.values() {
             let Some(expiry) = Expiry::of(table, today) else { continue };
             let deleting = async {
-                let newest = self.newest_day(&snapshot, table, &expiry, found).await?;
-                let Some(newest) = newest.and_then(date_literal) else { return Ok(0) };
+                let mut its = found.0.lock().get(&table.id).cloned().unwrap_or_default();
+                let day = self.reckon(&snapshot, table, &expiry, &mut its).await;
+                found.0.lock().insert(table.id, its);
+                let Some((day, newest)) = day?.and_then(|day| Some((day, date_literal(day)?))) else {
+                    return Ok(0);
+                };
                 let Expiry { column, retention, .. } = &expiry;
                 let condition = format!("{column} < CAST({newest} - INTERVAL '{retention}' AS DATE)");
                 let plan = self.plan_deletion(&table.name, Some(&condition)).await?;
-                self.correct(&plan, Besides { expired: Some(expiry), ..Besides::default() }).await
+                self.correct(&plan, Besides { expired: Some((expiry, day)), ..Besides::default() }).await
             };
             match deleting.await {
                 Ok(0) => {}
@@ -102,33 +136,123 @@ impl Coordinator {
         outcome
     }
 
-    /// The last day up to today on which the table has a row.
-    async fn newest_day(
+    /// The day to count back from, if that can be told now. The catalog is told of it.
+    async fn reckon(
         &self,
         snapshot: &Snapshot,
         table: &Table,
         expiry: &Expiry,
-        found: &NewestDays,
+        found: &mut Found,
     ) -> Result<Option<i64>> {
-        let Expiry { column, today, known, unsure, .. } = expiry;
-        let Some(tomorrow) = date_literal(today + 1).filter(|_| !unsure.is_empty()) else {
-            return Ok(*known);
+        let newest = match &found.newest {
+            Some((asked, day)) if asked == expiry => *day,
+            _ => found.newest.insert((expiry.clone(), self.newest_day(snapshot, table, expiry).await?)).1,
         };
-        if let Some((_, day)) = found.0.lock().get(&table.id).filter(|(asked, _)| asked == expiry) {
-            return Ok(*day);
+        let Some(newest) = newest else { return Ok(None) };
+        let kept = snapshot.reckonings.get(&table.id);
+        let last = match kept {
+            Some(kept) => kept.clone(),
+            None => Reckoning {
+                day: self.earliest_newest_day(table, expiry).await?.unwrap_or(newest),
+                ..Reckoning::default()
+            },
+        };
+        let has_same_jump = |was: &Reckoning| *was == last && last.jumped_to == Some(newest);
+        let reckoning = match &found.followed {
+            _ if newest - last.day <= jumps::free_gap(expiry.days_kept()) => last.moved_to(newest),
+            Some((was, mark, _)) if has_same_jump(was) && *mark == table.last_loads[0] => last,
+            Some((was, _, again)) if has_same_jump(was) && Instant::now() < *again => return Ok(None),
+            _ => {
+                let began = Instant::now();
+                let days = self.days_with_rows(snapshot, table, expiry, None).await?;
+                let followed = jumps::follow(&last, &days, expiry.days_kept());
+                found.followed =
+                    Some((followed.clone(), table.last_loads[0], began + REST * began.elapsed()));
+                followed
+            }
+        };
+        let day = reckoning.day;
+        if kept != Some(&reckoning) {
+            if reckoning.jumped_to.is_some() {
+                tracing::warn!(
+                    table = table.name,
+                    "its newest day has jumped, so its retention holds rows back; see `ballpark status`"
+                );
+            }
+            let is_current = |history: &History| match history.latest().reckonings.get(&table.id) == kept {
+                true => Ok(()),
+                false => Err(Error::transient("conflict", "its retention was changed meanwhile")),
+            };
+            self.catalog.commit_if(Change::Reckon { table_id: table.id, reckoning }, is_current).await?;
         }
-        let since = known.and_then(date_literal).map(|day| format!(" AND {column} >= {day}"));
+        Ok(Some(day))
+    }
+
+    /// The table's newest day as far back as the history goes, so that a jump is noticed though it came before the first pass.
+    async fn earliest_newest_day(&self, table: &Table, expiry: &Expiry) -> Result<Option<i64>> {
+        let (oldest, revisions) = self.catalog.referenced().revisions(table.id);
+        for version in
+            [oldest.version].into_iter().chain(revisions.iter().map(|it| it.version)).collect::<Vec<_>>()
+        {
+            let snapshot = self.catalog.at(version).await?;
+            if let Some(then) = snapshot.tables.values().find(|it| it.id == table.id)
+                && let Some(expiry) = Expiry::under(expiry.retention.clone(), then, expiry.today)
+                && expiry.known.is_some()
+            {
+                return self.newest_day(&snapshot, then, &expiry).await;
+            }
+        }
+        Ok(None)
+    }
+
+    /// The last day up to today on which the table has a row.
+    async fn newest_day(&self, snapshot: &Snapshot, table: &Table, expiry: &Expiry) -> Result<Option<i64>> {
+        if expiry.unsure.is_empty() {
+            return Ok(expiry.known);
+        }
+        Ok(self.days_with_rows(snapshot, table, expiry, expiry.known).await?.pop())
+    }
+
+    /// In order, up to today.
+    async fn days_with_rows(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        expiry: &Expiry,
+        since: Option<i64>,
+    ) -> Result<Vec<i64>> {
+        let Expiry { column, today, .. } = expiry;
+        let Some(tomorrow) = date_literal(today + 1) else { return Ok(Vec::new()) };
+        let since = since.and_then(date_literal).map(|day| format!(" AND {column} >= {day}"));
         let (name, since) = (quoted(&table.name), since.unwrap_or_default());
-        let sql = format!("SELECT MAX({column}) FROM {name} WHERE {column} < {tomorrow}{since}");
+        let sql = format!(
+            "SELECT DISTINCT CAST({column} AS DATE) FROM {name} WHERE {column} < {tomorrow}{since} ORDER BY 1"
+        );
         let plan = ballpark_plan::plan_exactly(&sql, snapshot, "it is for a retention")?;
         let progress = watch::Sender::default();
         let reading = exact::run(self, &plan, snapshot, exact::Asker::nobody(), &progress);
         let rows = timeout(READ_WITHIN, reading).await;
-        let rows = rows.map_err(|_| Error::transient("timeout", "its newest row could not be read"))??;
-        let newest = arrow::compute::cast(rows.column(0), &DataType::Int64)?;
-        let newest = newest.as_primitive::<Int64Type>().iter().flatten().max();
-        let day = newest.map(|it| it.div_euclid(expiry.units_in_a_day));
-        found.0.lock().insert(table.id, (expiry.clone(), day));
-        Ok(day)
+        let rows = rows.map_err(|_| Error::transient("timeout", "its days could not be read"))??;
+        let days = arrow::compute::cast(rows.column(0), &DataType::Int64)?;
+        Ok(days.as_primitive::<Int64Type>().iter().flatten().collect())
+    }
+
+    /// Whether any of these segments has a row of that day. They need not be in the catalog.
+    pub(super) async fn has_row_of(&self, table: &Table, day: i64, now: &Snapshot) -> Result<bool> {
+        let (Some(at), Some(first), Some(next)) =
+            (table.time_column, date_literal(day), date_literal(day + 1))
+        else {
+            return Ok(false);
+        };
+        let spans_it =
+            |stored: &&Arc<Stored>| days_of(stored, table).is_some_and(|(a, b)| (a..=b).contains(&day));
+        let table =
+            Table { segments: table.segments.iter().filter(spans_it).cloned().collect(), ..table.clone() };
+        let column = quoted(table.schema.field(at).name());
+        let condition = format!("{column} >= {first} AND {column} < {next}");
+        let rewrite = self.plan_deletion(&table.name, Some(&condition)).await?.rewrite;
+        let rewrite = rewrite.ok_or_else(|| Error::bug("a DELETE has no rows to match"))?;
+        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
+        Ok(!self.examine(&table, &rewrite, &mut HashMap::new(), now, &delivery).await?.is_empty())
     }
 }

@@ -13,14 +13,15 @@ use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
-use super::replay::{Replay, Without};
+use super::replay::{Replay, Without, counted_from};
 use crate::load::Delivery;
 use crate::{Backup, Coordinator};
 
 pub(super) type Segments = HashMap<SegmentId, Arc<Stored>>;
 
 impl Coordinator {
-    /// Returns how many rows the load had. If it replaced rows, those come back. Its id can then be used again.
+    /// Returns how many rows the load had. Rows that it replaced, or that expired only because of it, come back.
+    /// Its id can then be used again.
     pub async fn undo_load(&self, table: &str, load_id: &str) -> Result<u64> {
         // The ids of the loads that it brought would stay, and each would be acknowledged again with no rows.
         if load_id.starts_with(Backup::LOAD_ID) {
@@ -66,7 +67,12 @@ impl Coordinator {
         let is_in_the_way = |it: &Arc<Revision>| {
             it.undone_load.is_some() && load.rewrite.is_some() || it.rewrite.is_some() && !replaced.is_empty()
         };
-        let are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
+        let mut are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
+        // Nor may rows stay away that expired only because of it.
+        for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
+            are_stale = are_stale
+                || self.has_row_of(&self.with_segments(table, &loaded, &now).await, day, &now).await?;
+        }
         let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
         if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
             wanted.extend(replaced);
@@ -160,10 +166,12 @@ impl Coordinator {
     }
 }
 
-/// Whether the table has had a load that replaces rows, and that may yet be undone.
+/// Whether the table has had a load that replaces rows, or an expiry, that may yet be undone.
 pub(super) fn may_get_rows_back(history: &History, table: &Table) -> bool {
     let (_, revisions) = history.revisions(table.id);
-    standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
+    standing(&revisions)
+        .iter()
+        .any(|it| it.load_id.is_some() && it.rewrite.is_some() || counted_from(it).is_some())
 }
 
 /// A file that a replacement has forgotten is new to the next `sync`. Its old rows must then not come back beside the new ones,

@@ -34,6 +34,7 @@ use super::spool::SpooledRows;
 use super::{Build, Identity, Loaded, Source};
 use crate::Located;
 use crate::copies::{Fleet, Keep, Remove, home_partition};
+use crate::transaction::Added;
 
 const PARCELS_AT_ONCE: usize = 32;
 /// Together, how long a step waits for machines to come back.
@@ -44,12 +45,26 @@ const FULL: [&str; 2] = ["disk_full", "catalog_full"];
 
 /// The segments that this coordinator's deliveries have written and not yet committed. The sweep spares
 /// them, or else a load longer than its grace could never finish.
-#[derive(Default)]
-pub(crate) struct Uncommitted(Mutex<HashSet<SegmentId>>);
+#[derive(Clone, Default)]
+pub(crate) struct Uncommitted(Arc<Mutex<HashSet<SegmentId>>>);
 
 impl Uncommitted {
     pub fn list(&self) -> Vec<SegmentId> {
         self.0.lock().iter().copied().collect()
+    }
+
+    fn release(&self, segments: &[SegmentId]) {
+        let mut all = self.0.lock();
+        segments.iter().for_each(|id| _ = all.remove(id));
+    }
+}
+
+/// Segments that stay [`Uncommitted`] after their delivery, for as long as this lives.
+pub(crate) struct Spared(Uncommitted, Vec<SegmentId>);
+
+impl Drop for Spared {
+    fn drop(&mut self) {
+        self.0.release(&self.1);
     }
 }
 
@@ -124,7 +139,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn order(&self, partition: Option<PartitionId>, source: Source, replacing: &[SegmentId]) -> Build {
         let snapshot = self.fleet.catalog().known();
         let may_share_keys = |other: Option<PartitionId>| other.is_none() || other == partition;
-        let table = snapshot.stored_table(&self.table.name).into_iter();
+        // Somebody else may have given the name of a transaction's table to another.
+        let table =
+            snapshot.stored_table(&self.table.name).filter(|it| it.definition() == self.table).into_iter();
         let sharing = [None, partition].into_iter().dedup();
         let stored = table.cartesian_product(sharing).flat_map(|(table, of)| table.segments.of_partition(of));
         let stored = stored.filter(|old| !replacing.contains(&old.info.id));
@@ -423,6 +440,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         placed.collect()
     }
 
+    /// For a transaction, which takes steps 3 and 4 when it commits.
+    pub fn hand_over(mut self, digest: u128) -> Added {
+        let spared = Spared(self.uncommitted.clone(), std::mem::take(self.built.get_mut()));
+        Added { segments: self.placed(), spared, digest }
+    }
+
     pub async fn commit(&self, change: Change) -> Result<u64> {
         let outcome = self.fleet.commit(change).await;
         let may_go_in = |error: &Error| ["outcome_unknown", "catalog_full"].contains(&error.code.as_str());
@@ -476,10 +499,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
 impl<F> Drop for Delivery<'_, F> {
     fn drop(&mut self) {
-        let mut uncommitted = self.uncommitted.0.lock();
-        for id in self.built.get_mut() {
-            uncommitted.remove(id);
-        }
+        self.uncommitted.release(self.built.get_mut());
     }
 }
 

@@ -24,6 +24,7 @@ mod delivery;
 mod digest;
 mod import;
 mod leases;
+mod private;
 mod publish;
 mod request;
 mod route;
@@ -44,7 +45,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes, stretches};
-pub(crate) use self::delivery::{Delivery, Uncommitted};
+pub(crate) use self::delivery::{Delivery, Spared, Uncommitted};
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
 pub(crate) use self::leases::{Shares, Spooler};
@@ -110,6 +111,13 @@ impl Loads {
             uncommitted: Uncommitted::default(),
         }
     }
+
+    /// Waits for a load's turn, which lasts for as long as what is returned.
+    async fn admit(&self) -> Result<impl Sized> {
+        let overloaded =
+            |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
+        Ok((self.admitted.try_acquire().map_err(overloaded)?, self.running.acquire().await))
+    }
 }
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
@@ -130,10 +138,7 @@ impl Coordinator {
         rows: Rows<'_>,
         before_commit: impl FnOnce() -> Result<()>,
     ) -> Result<Loaded> {
-        let overloaded =
-            |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
-        let _admitted = self.loads.admitted.try_acquire().map_err(overloaded)?;
-        let _running = self.loads.running.acquire().await;
+        let _turn = self.loads.admit().await?;
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
@@ -223,7 +228,7 @@ impl Coordinator {
         has_it.map_or(name, |table| &table.name).into()
     }
 
-    fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
+    pub(crate) fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
         let now = self.catalog.known();
         writer.map_or(Ok(()), |writer| ballpark_sql::require_writable(table, &writer.sight_of(&now, &now)))
     }

@@ -1,6 +1,7 @@
 //! The end of a load that came in parts: its staging table's rows enter the real table, all at once.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ballpark_catalog::{
     Change, Definition, HolderChange, NO_TABLE, Placed, Publication, Snapshot, staging_name,
@@ -200,9 +201,13 @@ impl Coordinator {
     /// `from` is SQL, and may have an alias.
     async fn plan_delete_from(&self, from: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
         let condition = condition.map_or(String::new(), |condition| format!(" WHERE {condition}"));
-        // Only an admin gets this far.
-        let admin = Caller::new(&self.name, Role::Admin);
-        match self.plan(&format!("DELETE FROM {from}{condition}"), &admin).await? {
+        // This is the cluster's own work, which no user's limits or grants hold back.
+        let (sql, snapshot) = (format!("DELETE FROM {from}{condition}"), self.catalog.latest().await?);
+        let planning = move || {
+            ballpark_sql::afford_tokens(&sql)?;
+            ballpark_plan::plan_avoiding(&Default::default(), &sql, &snapshot, SystemTime::now())
+        };
+        match self.plan_aside(&Caller::new(&self.name, Role::Admin), planning).await? {
             Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
             _ => Err(Error::bug("a DELETE was planned as something else")),
         }

@@ -76,6 +76,8 @@ use crate::task::{Dispatcher, Memory};
 use crate::{Caller, Coordinator, access, projection};
 
 const MOST_OUTLINED_BYTES: usize = 128 << 10;
+/// A definition that ends so soon has one update, or is refused outright. A slower one has a stream, like any write.
+const DEFINED_WITHIN: Duration = Duration::from_millis(800);
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
@@ -244,6 +246,13 @@ impl Coordinator {
         };
         let helm = steer::Helm::of(&query);
         helm.turn(request.focus.clone())?;
+        let query = match query {
+            Query::Defines(mut defining) => match tokio::time::timeout(DEFINED_WITHIN, &mut defining).await {
+                Ok(outcome) => Query::Answered(outcome?),
+                Err(_) => Query::Defines(defining),
+            },
+            other => other,
+        };
 
         let span = tracing::info_span!("query", query_id = bookmark.query_id);
         span.in_scope(|| {
@@ -290,7 +299,7 @@ impl Coordinator {
     ) -> impl Future<Output = Result<Query>> + use<> {
         let room = self.queries.planner.room_for(&request.sql);
         let (plan, caller) = (self.planning(request, snapshot.clone(), now, caller), caller.clone());
-        let (id, is_resumed) = (request.load_id.clone(), request.resume.is_some());
+        let (snapshot, is_resumed) = (snapshot.clone(), request.resume.is_some());
         let cancellation = request.cancellation.clone().unwrap_or_default();
         async move {
             let statement = self.plan_in_time(plan, room, urgent, admitted, &caller).await?;
@@ -300,7 +309,7 @@ impl Coordinator {
                     "a change cannot be resumed; look whether it took effect",
                 ));
             }
-            self.prepare(statement, id.as_deref(), &cancellation, &caller).await
+            self.prepare(statement, snapshot, cancellation, caller)
         }
     }
 

@@ -78,7 +78,7 @@ impl Run {
             Query::Reads { reading: Reading::Nested(plan), .. } if let Some(notice) = plan.notice() => {
                 self.publisher.notice(notice);
             }
-            Query::Reads { .. } | Query::Explains(_) | Query::Writes(_) => {}
+            Query::Reads { .. } | Query::Explains(_) | Query::Writes(..) | Query::Defines(_) => {}
         }
         self.publisher.publish();
     }
@@ -111,8 +111,10 @@ impl Run {
                     .read_within(timeout, has_client, &Reading::Online(plan), Wanted::Plan)
                     .await
                     .map(Some),
-                Query::Writes(write) => {
-                    let outcome = self.write(&write, timeout, &cancellation, has_client).await?;
+                Query::Defines(defining) => defining.await.map(Ending::Exact).map(Some),
+                Query::Writes(write, draft) => {
+                    let outcome =
+                        self.write(&write, draft.as_ref(), timeout, &cancellation, has_client).await?;
                     Ok(Some(Ending::Exact(lines("result", [outcome]))))
                 }
             }

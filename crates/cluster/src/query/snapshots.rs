@@ -24,7 +24,7 @@ impl Coordinator {
 
     pub(super) async fn snapshot_for(&self, caller: &Caller, may_leave: bool) -> Result<Arc<Snapshot>> {
         let newest = self.newest_snapshot(may_leave).await?;
-        let Some(id) = caller.snapshot else { return Ok(newest) };
+        let Some(id) = caller.snapshot else { return caller.with_own_changes(newest) };
         let snapshot = self.snapshot_at(id).await?;
         // The old grants would outlast a REVOKE, and the new ones would open rows that were deleted before a GRANT.
         let [old, new] = [&snapshot, &newest].map(|it| (&it.access.default_readers, &it.access.readers));

@@ -1,15 +1,19 @@
-//! Sorts statements into those that read rows, and those that are over before their first update.
+//! Sorts statements into those that read rows, those that change something, and those that are over before their first update.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Change, Definition, Projection, QUERY_HISTORY, is_staging};
+use ballpark_catalog::{
+    AccessChange, Change, Definition, Projection, QUERY_HISTORY, Snapshot, is_staging, require_table_name,
+};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 
 use super::write::with_advice;
-use crate::{Caller, Cancellation, Coordinator, Role};
+use crate::{Caller, Cancellation, Coordinator, Draft, Role};
 
 pub(super) enum Query {
     Answered(RecordBatch),
@@ -19,7 +23,10 @@ pub(super) enum Query {
     },
     /// The plan that its pilot leads to.
     Explains(Arc<OnlinePlan>),
-    Writes(Box<Write>),
+    /// With the draft that it goes into, unless it takes effect at once.
+    Writes(Box<Write>, Option<Draft>),
+    /// Creates or drops a table, or changes grants. Nothing happens until it is awaited.
+    Defines(BoxFuture<'static, Result<RecordBatch>>),
 }
 
 #[derive(Clone)]
@@ -54,7 +61,7 @@ impl Query {
         match self {
             Self::Answered(rows) => rows.schema(),
             Self::Explains(_) => lines("plan", []).schema(),
-            Self::Writes(_) => lines("result", []).schema(),
+            Self::Writes(..) | Self::Defines(_) => lines("result", []).schema(),
             Self::Reads { analyze: true, .. } => lines("analysis", []).schema(),
             Self::Reads { reading: Reading::Online(plan), .. } => plan.schema.clone(),
             Self::Reads { reading: Reading::Nested(plan), .. } => plan.schema(),
@@ -73,7 +80,7 @@ impl Query {
 
     pub fn aliases(&self) -> Vec<String> {
         let inputs = match self {
-            Self::Answered(_) | Self::Explains(_) | Self::Writes(_) => return Vec::new(),
+            Self::Answered(_) | Self::Explains(_) | Self::Writes(..) | Self::Defines(_) => return Vec::new(),
             Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
             Self::Reads { reading: Reading::Nested(plan), .. } => &plan.inputs,
             Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
@@ -96,22 +103,25 @@ pub(super) fn is_change(statement: &Statement) -> bool {
 }
 
 impl Coordinator {
-    pub(super) async fn prepare(
-        &self,
+    /// Changes nothing: a change is only authorized here. `snapshot` is the one that it was planned on.
+    pub(super) fn prepare(
+        self: Arc<Self>,
         statement: Statement,
-        id: Option<&str>,
-        cancellation: &Cancellation,
-        caller: &Caller,
+        snapshot: Arc<Snapshot>,
+        cancellation: Cancellation,
+        caller: Caller,
     ) -> Result<Query> {
-        // A write is only authorized here. Every other change is committed here too.
-        if is_change(&statement) && !matches!(statement, Statement::Write(_)) {
-            cancellation.begin_commit()?;
-        }
         let (statement, analyze) = match statement {
             Statement::ExplainAnalyze(inner) => (*inner, true),
             other => (other, false),
         };
-        let outcome = match statement {
+        let draft = match &caller.transaction {
+            Some(transaction) if !analyze && is_change(&statement) => {
+                transaction.admit(&statement, &snapshot)?
+            }
+            _ => None,
+        };
+        match statement {
             Statement::Online(plan) => {
                 return Ok(Query::Reads { reading: Reading::Online(Arc::new(plan)), analyze });
             }
@@ -124,31 +134,85 @@ impl Coordinator {
             Statement::ExplainPiloted(plan) => return Ok(Query::Explains(plan.into())),
             Statement::Listing(rows) if !analyze => return Ok(Query::Answered(rows)),
             Statement::Write(write) if !analyze => {
-                return super::write::authorize(&write, caller).map(|()| Query::Writes(write));
+                return super::write::authorize(&write, &caller).map(|()| Query::Writes(write, draft));
             }
-            Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
-                caller.require(Role::Loader, "create tables")?;
+            Statement::CreateTable { .. } if !analyze => caller.require(Role::Loader, "create tables")?,
+            Statement::DropTable { ref name, .. } if !analyze => {
+                caller.require(if is_staging(name) { Role::Loader } else { Role::Admin }, "drop tables")?
+            }
+            Statement::Access(_) if !analyze => {}
+            _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
+        }
+        let yields = matches!(statement, Statement::CreateTable { if_not_exists: true, .. });
+        let defining = async move {
+            let make = |change| async {
+                match &draft {
+                    Some(draft) => self.define_in_draft(draft, change, &snapshot, yields).await,
+                    None => self.define_for(&caller, change, &cancellation).await.map_err(with_advice),
+                }
+            };
+            self.carry_out(statement, make).await.map(|outcome| lines("result", outcome))
+        };
+        Ok(Query::Defines(defining.boxed()))
+    }
+
+    /// Returns a few words on what was done, and then any warnings.
+    async fn carry_out<M: Future<Output = Result<()>>>(
+        &self,
+        statement: Statement,
+        make: impl FnOnce(Change) -> M,
+    ) -> Result<Vec<String>> {
+        let outcome = match statement {
+            Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } => {
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                match self.define_as(Change::CreateTable(table), id).await.map_err(with_advice) {
+                match make(Change::CreateTable(table)).await {
                     Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
                     created => created.map(|_| format!("created {name}"))?,
                 }
             }
-            Statement::DropTable { name, if_exists } if !analyze => {
-                caller.require(if is_staging(&name) { Role::Loader } else { Role::Admin }, "drop tables")?;
-                match self.define(Change::DropTable { name: name.clone() }).await.map_err(with_advice) {
+            Statement::DropTable { name, if_exists } => {
+                match make(Change::DropTable { name: name.clone() }).await {
                     Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
             }
             Statement::Access(change) => {
-                let warnings = self.unknown_relations(&change);
-                self.define(Change::Access(change)).await.map_err(with_advice)?;
-                return Ok(Query::Answered(lines("result", ["done".into()].into_iter().chain(warnings))));
+                make(Change::Access(change.clone())).await?;
+                return Ok(["done".into()].into_iter().chain(self.unknown_relations(&change)).collect());
             }
-            _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
+            _ => return Err(Error::bug("a statement was taken for a definition")),
         };
-        Ok(Query::Answered(lines("result", [outcome])))
+        Ok(vec![outcome])
+    }
+
+    /// It goes by the snapshot that its statement was judged on, so it never touches a table that somebody else has made since.
+    async fn define_in_draft(
+        &self,
+        draft: &Draft,
+        change: Change,
+        snapshot: &Snapshot,
+        yields: bool,
+    ) -> Result<()> {
+        let refusal = match change {
+            Change::CreateTable(table) => match snapshot.require_unused(&table.name) {
+                Ok(()) => {
+                    require_table_name(&table.name)?;
+                    table.require_fit_time_column()?;
+                    draft.create_table(self.reserve_table_id().await?, table, yields);
+                    return Ok(());
+                }
+                Err(error) => error,
+            },
+            Change::DropTable { name } => match snapshot.table(&name) {
+                Ok(table) => {
+                    draft.drop_table(table.id);
+                    return Ok(());
+                }
+                Err(error) => error,
+            },
+            _ => return Err(Error::bug("a lasting change was to wait in a draft")),
+        };
+        self.witness_nothing().await.and(Err(refusal))
     }
 
     /// Grants go by name, so a misspelt REVOKE succeeds, and leaves open the table that it was meant to close.

@@ -37,9 +37,6 @@ pub struct QueryRequest {
     /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
     #[serde(skip)]
     pub may_leave: bool,
-    /// For the rows that it adds, or the table or view that it makes. It is random.
-    #[serde(skip)]
-    pub load_id: Option<String>,
     /// For a caller that must know, when it drops the statement, whether its commit has begun.
     #[serde(skip)]
     pub cancellation: Option<Cancellation>,
@@ -75,7 +72,6 @@ impl Default for QueryRequest {
             max_step: None,
             without: Vec::new(),
             may_leave: false,
-            load_id: None,
             cancellation: None,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{Definition, NO_TABLE};
+use ballpark_catalog::{AccessChange, Change, Definition, NO_TABLE, require_table_name};
 use ballpark_error::{Error, Result};
 use ballpark_exact::checked_pieces;
 use ballpark_plan::{CorrectionPlan, ExactPlan, Write};
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::run::{Run, overdue, until};
 use crate::correct::Besides;
-use crate::{Caller, Cancellation, LoadRequest, Role, Rows};
+use crate::{Caller, Cancellation, Coordinator, Draft, LoadRequest, Role, Rows};
 
 /// Whatever can lose rows takes the role that may drop a table.
 pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
@@ -21,10 +21,10 @@ pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
         Write::Correct(plan) if !only_adds_columns(plan) => {
             caller.require(Role::Admin, "change or delete rows or columns")
         }
-        Write::Define { change: ballpark_catalog::Change::Retain { .. }, .. } => {
+        Write::Define { change: Change::Retain { .. } | Change::Reckon { .. }, .. } => {
             caller.require(Role::Admin, "set a retention")
         }
-        Write::Define { change: ballpark_catalog::Change::Projection(_), .. } => {
+        Write::Define { change: Change::Projection(_), .. } => {
             caller.require(Role::Admin, "create or drop projections")
         }
         _ => caller.require(Role::Loader, "add rows or columns, or change views"),
@@ -38,33 +38,43 @@ fn only_adds_columns(CorrectionPlan { table, becomes, rewrite, .. }: &Correction
     keeps_values && becomes.name == table.name && becomes.schema.fields().starts_with(old)
 }
 
+impl Coordinator {
+    /// Runs a change that is never repeated. Its error says whether it may have taken effect.
+    pub async fn change_unless_cut_off<T>(
+        &self,
+        change: impl Future<Output = Result<T>>,
+        cancellation: &Cancellation,
+    ) -> Result<T> {
+        match self.unless_cut_off(change, "nothing was changed, so run this on another").await {
+            Err(error) if error.code == "cut_off" && cancellation.is_committing() => {
+                let advice = "this may have taken effect, so look before you run it on another";
+                Err(Error::transient("outcome_unknown", self.cut_off(advice).message))
+            }
+            outcome => outcome.map_err(with_advice),
+        }
+    }
+}
+
 impl Run {
-    /// Returns a few words on what was done.
+    /// Returns a few words on what was done. With a `draft`, the change goes into that.
     pub async fn write(
         &mut self,
         write: &Write,
+        draft: Option<&Draft>,
         timeout: Option<Duration>,
         cancellation: &Cancellation,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
-        if matches!(write, Write::Define { .. }) {
-            cancellation.begin_commit()?;
-        }
-        let changing = self.change(write, timeout, cancellation, has_client);
-        match coordinator.unless_cut_off(changing, "nothing was changed, so run this on another").await {
-            Err(error) if error.code == "cut_off" && cancellation.is_committing() => {
-                let advice = "this may have taken effect, so look before you run it on another";
-                Err(Error::transient("outcome_unknown", coordinator.cut_off(advice).message))
-            }
-            outcome => outcome,
-        }
+        let changing = Box::pin(self.change(write, draft, timeout, cancellation, has_client));
+        coordinator.change_unless_cut_off(changing, cancellation).await
     }
 
     /// Until its commit has begun, dropping this changes nothing.
     async fn change(
         &mut self,
         write: &Write,
+        draft: Option<&Draft>,
         timeout: Option<Duration>,
         cancellation: &Cancellation,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
@@ -73,20 +83,32 @@ impl Run {
         match write {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
+            Write::Define { change: Change::CreateView { name, view, or_replace }, outcome }
+                if let Some(draft) = draft =>
+            {
+                require_table_name(name)?;
+                self.snapshot.require_unused(name)?;
+                draft.create_view(name, view, *or_replace);
+                Ok(outcome.clone())
+            }
             Write::Define { change, outcome } => coordinator
-                .define_as(change.clone(), self.request.load_id.as_deref())
+                .define_for(&self.caller, change.clone(), cancellation)
                 .await
-                .map(|()| outcome.clone())
-                .map_err(with_advice),
+                .map(|()| outcome.clone()),
             Write::Correct(plan) => {
                 let besides = Besides {
                     has_client: Some(Arc::new(has_client)),
                     cancellation: cancellation.clone(),
+                    writer: Some(self.caller.clone()),
                     ..Besides::default()
                 };
-                let correcting = coordinator.correct(plan, besides);
-                let rows =
-                    self.unless_overdue(timeout, cancellation, correcting).await.map_err(with_advice)?;
+                let correcting = async {
+                    match draft {
+                        Some(draft) => coordinator.correct_in_draft(draft, plan).await,
+                        None => coordinator.correct(plan, besides).await,
+                    }
+                };
+                let rows = self.unless_overdue(timeout, cancellation, correcting).await?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {
@@ -101,16 +123,23 @@ impl Run {
                     rows = self.select(rows, &has_client) => rows?,
                     error = overdue => return Err(error),
                 };
-                for change in closing {
-                    coordinator.define(ballpark_catalog::Change::Access(change.clone())).await?;
+                if !closing.is_empty() {
                     self.publisher.notice(format!(
                         "{} is closed to those who may not read what it is made of. Use GRANT to share it.",
                         table.name
                     ));
                 }
-                let storing = self.store(table, rows, *creates, cancellation, has_client);
-                let loaded =
-                    self.unless_overdue(timeout, cancellation, storing).await.map_err(with_advice)?;
+                let storing = async {
+                    // Nothing changes until the commit begins, so this too is dropped while its client is out of reach.
+                    loop {
+                        tokio::select! {
+                            loaded = self.append((table, *creates), rows.clone(), closing, draft, cancellation) => return loaded,
+                            () = until(|| !has_client() && !cancellation.is_committing()) => tracing::info!("its client is out of reach"),
+                        }
+                        until(&has_client).await;
+                    }
+                };
+                let loaded = self.unless_overdue(timeout, cancellation, storing).await?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
@@ -125,24 +154,6 @@ impl Run {
             tokio::select! {
                 rows = self.exactly(rows, false) => return rows,
                 () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
-            }
-            until(&has_client).await;
-        }
-    }
-
-    /// The same holds until the commit begins.
-    async fn store(
-        &self,
-        table: &Definition,
-        rows: RecordBatch,
-        creates: bool,
-        cancellation: &Cancellation,
-        has_client: impl Fn() -> bool,
-    ) -> Result<u64> {
-        loop {
-            tokio::select! {
-                loaded = self.append(table, rows.clone(), creates, || cancellation.begin_commit()) => return loaded,
-                () = until(|| !has_client() && !cancellation.is_committing()) => tracing::info!("its client is out of reach"),
             }
             until(&has_client).await;
         }
@@ -168,10 +179,11 @@ impl Run {
 
     async fn append(
         &self,
-        table: &Definition,
+        (table, creates): (&Definition, bool),
         rows: RecordBatch,
-        creates: bool,
-        before_commit: impl FnOnce() -> Result<()>,
+        closing: &[AccessChange],
+        draft: Option<&Draft>,
+        cancellation: &Cancellation,
     ) -> Result<u64> {
         let name_of = |column: Option<usize>| column.map(|column| table.schema.field(column).name().clone());
         let request = LoadRequest {
@@ -179,14 +191,26 @@ impl Run {
             shard_key: name_of(table.shard_key),
             time_column: name_of(table.time_column),
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
-            load_id: self.request.load_id.clone(),
             schema: if creates { table.schema.clone() } else { rows.schema() },
             writer: Some(self.caller.clone()),
             planned: (!creates).then(|| table.schema.clone()),
             ..LoadRequest::default()
         };
-        let rows = Rows::Sent(stream::iter(checked_pieces(rows, usize::MAX)).boxed());
-        Ok(self.coordinator.load_telling(request, rows, before_commit).await?.rows)
+        let (coordinator, rows) = (&self.coordinator, stream::iter(checked_pieces(rows, usize::MAX)).boxed());
+        if draft.is_none() && closing.is_empty() {
+            let loading = coordinator.load_telling(request, Rows::Sent(rows), || cancellation.begin_commit());
+            return Ok(loading.await?.rows);
+        }
+        // The rows and their grants are a transaction, even outside one.
+        let own = draft.cloned().unwrap_or_default();
+        let (id, count) = coordinator.load_into_draft(&own, request, rows, &self.snapshot).await?;
+        if !closing.is_empty() {
+            own.close(id, table, closing, &self.snapshot);
+        }
+        if draft.is_none() {
+            coordinator.commit_draft(&own, &self.caller, cancellation).await?;
+        }
+        Ok(count)
     }
 }
 
@@ -195,10 +219,9 @@ fn counted(rows: u64) -> String {
 }
 
 pub(super) fn with_advice(error: Error) -> Error {
+    const ADVICE: &str = "it may have taken effect, so look before you run it again";
     match error.code.as_str() {
-        "outcome_unknown" | "catalog_full" => {
-            error.during("it may have taken effect, so look before you run it again")
-        }
+        "outcome_unknown" | "catalog_full" if !error.message.contains(ADVICE) => error.during(ADVICE),
         _ => error,
     }
 }

@@ -208,14 +208,9 @@ impl Coordinator {
 
     /// Commits a change that brings no rows, and returns once it may be acknowledged.
     pub(crate) async fn define(&self, change: Change) -> Result<()> {
-        self.define_as(change, None).await
-    }
-
-    /// The same, for a statement that a transaction may have to take back by its id.
-    pub(crate) async fn define_as(&self, change: Change, statement_id: Option<&str>) -> Result<()> {
         // A rollback of one of these loses no row and changes no answer or right, so it need not be witnessed.
         let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
-        match self.catalog.commit_as(change, statement_id).await {
+        match self.catalog.commit(change).await {
             Ok(snapshot) if is_layout => {
                 _ = self.make_safe_unless(snapshot.version, |waited| waited > DEFINITION_WITHIN).await;
                 Ok(())

@@ -49,6 +49,7 @@ use crate::weight::weighing;
 use cancel::Cancel;
 use cursor::Cursor;
 use session::{Reply, Session};
+use transaction::Next;
 use wire::{Greeted, Wire};
 
 /// How many prepared statements, and how many portals, a connection may keep.
@@ -97,7 +98,7 @@ impl Postgres {
             unfetched: visitor.hold_rows(),
         };
         let ended = conversation.hold(visitor).await;
-        _ = conversation.session.roll_back().await;
+        _ = conversation.session.roll_back();
         ended
     }
 }
@@ -211,7 +212,7 @@ impl Conversation {
             if !skipping && let Err(error) = self.answer(message).await {
                 // Their client cannot tell which rows it has missed, so they must give no more.
                 self.portals.retain(|name, _| !self.moved.contains(name));
-                let error = match self.session.abandon_batch().await {
+                let error = match self.session.abandon_batch() {
                     Ok(()) => error,
                     Err(stays) => Error { message: format!("{error}; {stays}"), ..stays },
                 };
@@ -246,10 +247,22 @@ impl Conversation {
                 }
                 Out::CloseComplete(CloseComplete::new())
             }
-            In::Flush(_) | In::Sync(_) => return Ok(self.wire.flush().await?),
+            In::Flush(_) => return Ok(self.wire.flush().await?),
+            In::Sync(_) => {
+                self.commit_batch().await?;
+                return Ok(self.wire.flush().await?);
+            }
             _ => return Err(Error::user("unsupported", "this message has no use here")),
         };
         Ok(self.wire.send(reply).await?)
+    }
+
+    async fn commit_batch(&mut self) -> Result<()> {
+        if self.session.batch_has_changes() {
+            self.cancel.check()?;
+            self.run_in_session("COMMIT", Next::EndOfBatch).await?;
+        }
+        Ok(())
     }
 
     /// Whether the client is part of the way through fetching a result.
@@ -289,13 +302,17 @@ impl Conversation {
         }
         for (at, sql) in statements.iter().enumerate() {
             self.session.require_runnable(sql)?;
-            let reply =
-                self.run(sql, statements.get(at + 1).is_none_or(|next| command::commits(next))).await?;
+            let following = statements.get(at + 1);
+            let ends_batch = following.is_none_or(|next| command::commits(next));
+            let reply = self.run(sql, if ends_batch { Next::EndOfBatch } else { Next::More }).await?;
             if let (Some(rows), Some(format)) = (&reply.rows, reply.copy) {
                 self.copy_out(rows, format).await?;
             } else if let Some(rows) = &reply.rows {
                 self.wire.send(Out::RowDescription(values::describe(&rows.schema(), &[]))).await?;
                 self.send_rows(rows, &[]).await?;
+            }
+            if following.is_none() {
+                self.commit_batch().await?;
             }
             self.wire.send(Out::CommandComplete(CommandComplete::new(reply.tag))).await?;
         }
@@ -392,9 +409,11 @@ impl Conversation {
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
             None => {
-                let ends_batch = text::changes_tables(&sql)
-                    && timeout(TIME_TO_SYNC, self.wire.ends_batch()).await.unwrap_or(Ok(false))?;
-                self.run(&sql, ends_batch).await?
+                let next = match text::changes_tables(&sql) {
+                    true => timeout(TIME_TO_SYNC, self.wire.next()).await.unwrap_or(Ok(Next::More))?,
+                    false => Next::More,
+                };
+                self.run(&sql, next).await?
             }
         };
         let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
@@ -441,10 +460,10 @@ impl Conversation {
             }
     }
 
-    async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
+    async fn run(&mut self, sql: &str, next: Next) -> Result<Reply> {
         match Cursor::of(sql)? {
             Some(cursor) => self.obey(cursor).await,
-            None => self.run_in_session(sql, ends_batch).await,
+            None => self.run_in_session(sql, next).await,
         }
     }
 
@@ -461,7 +480,7 @@ impl Conversation {
                     formats: Vec::new(),
                     described: Described::default(),
                     // Its rows are those of this moment, and not of its first FETCH.
-                    reply: Some(Reply { unread: None, ..self.run_in_session(query, false).await? }),
+                    reply: Some(Reply { unread: None, ..self.run_in_session(query, Next::More).await? }),
                 };
                 self.make_room(portal.sql.len())?;
                 self.make_room_for_rows(portal.reply.as_ref().and_then(|reply| reply.rows.as_ref()))?;
@@ -474,7 +493,7 @@ impl Conversation {
                 self.moved.push(name.clone());
                 let mut reply = match begun {
                     Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
-                    None => self.run_in_session(&sql, false).await?,
+                    None => self.run_in_session(&sql, Next::More).await?,
                 };
                 let rows =
                     reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
@@ -493,12 +512,12 @@ impl Conversation {
     }
 
     /// Runs a statement until it ends, or is cancelled, or the client goes away.
-    async fn run_in_session(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
-        // The change before a COMMIT has taken effect, so it is too late to cancel.
+    async fn run_in_session(&mut self, sql: &str, next: Next) -> Result<Reply> {
+        // The change before a COMMIT may have taken effect, so it is too late to cancel.
         let cancel = if command::commits(sql) { Cancel::never() } else { self.cancel.clone() };
         let statement = ballpark_cluster::Cancellation::default();
         let mut reply = tokio::select! {
-            reply = cancel.until_commit(&statement, self.session.run(sql, ends_batch, &statement)) => reply?,
+            reply = cancel.until_commit(&statement, self.session.run(sql, next, &statement)) => reply?,
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
         match reply.forgets.take() {

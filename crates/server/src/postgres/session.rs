@@ -10,7 +10,7 @@ use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
 use super::settings::{Assignment, Isolation, Modes, Settings};
-use super::transaction::Transaction;
+use super::transaction::{Next, Transaction, only_reads};
 use super::{copy, pg_catalog, values};
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
@@ -25,7 +25,7 @@ pub struct Session {
     token: String,
     settings: Settings,
     transaction: Transaction,
-    /// Who ran the last change. A failure must take that back even if the failure is that their token is gone.
+    /// Who ran the last change. A rollback is recorded in their name, even if its cause is that their token is gone.
     changer: Option<Caller>,
 }
 
@@ -79,6 +79,11 @@ impl Session {
         Err(Error::user("failed_transaction", message))
     }
 
+    /// Whether the end of the batch has anything to commit.
+    pub fn batch_has_changes(&self) -> bool {
+        !self.in_transaction() && !self.transaction.draft.is_empty()
+    }
+
     /// At the end of a message of statements, or at a Sync.
     pub fn end_batch(&mut self) {
         if !self.in_transaction() {
@@ -97,28 +102,44 @@ impl Session {
     }
 
     /// When a statement has failed. Fails if anything stays.
-    pub async fn abandon_batch(&mut self) -> Result<()> {
+    pub fn abandon_batch(&mut self) -> Result<()> {
         self.transaction.has_failed = self.in_transaction();
-        if self.in_transaction() { Ok(()) } else { self.roll_back().await }
+        if self.in_transaction() { Ok(()) } else { self.roll_back() }
     }
 
-    /// It is a task of its own, so that neither a cancel nor a lost connection leaves it half done.
-    pub async fn roll_back(&mut self) -> Result<()> {
-        if let Some(settings) = self.transaction.settings.take() {
+    /// Fails if a client has gone on after a Flush that seemed to end its batch, and that batch had a lasting change.
+    pub fn roll_back(&mut self) -> Result<()> {
+        let Transaction { settings, draft, .. } = std::mem::take(&mut self.transaction);
+        if let Some(settings) = settings {
             self.settings = settings;
         }
-        let (transaction, gateway) = (std::mem::take(&mut self.transaction), self.gateway.clone());
-        let Some(caller) = self.changer.take() else { return Ok(()) };
-        tokio::spawn(async move { transaction.take_back(&gateway, &caller).await })
-            .await
-            .map_err(Error::bug)?
+        if let Some(caller) = self.changer.take() {
+            for name in draft.names() {
+                self.gateway.audit(&caller, "rollback", &name).entry.outcome = "done".into();
+            }
+        }
+        let message = "some earlier changes had taken effect and were not rolled back, so look before you run them again";
+        if draft.has_committed() { Err(Error::user("not_rolled_back", message)) } else { Ok(()) }
     }
 
-    fn caller(&self) -> Result<Caller> {
+    async fn commit(&mut self, caller: &Caller, cancellation: &Cancellation) -> Result<()> {
+        // Whatever becomes of the commit, no rollback is to claim that it has undone these changes.
+        let draft = std::mem::take(&mut self.transaction.draft);
+        if draft.is_empty() {
+            return Ok(());
+        }
+        let mut audit = self.gateway.audit(caller, "commit", &draft.names().join(", "));
+        (audit.entry.client, audit.unfinished) = (self.earshot.address(), Some(cancellation.clone()));
+        let outcome = audit.of(self.gateway.coordinator.commit_draft(&draft, caller, cancellation)).await;
+        outcome.or_else(|error| self.roll_back().and(Err(error)))
+    }
+
+    fn caller(&self, next: Next) -> Result<Caller> {
         let caller = self.gateway.authenticate(&self.token)?;
         Ok(Caller {
             statement_timeout: self.settings.statement_timeout()?,
             snapshot: self.transaction.snapshot,
+            transaction: Some(self.transaction.place(&self.settings, next)),
             ..caller
         })
     }
@@ -139,7 +160,7 @@ impl Session {
 
     /// The columns that running the statement would give, if it gives rows.
     pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
-        let caller = self.caller()?;
+        let caller = self.caller(Next::More)?;
         let schema = match Command::of(sql)? {
             Command::Show(column) | Command::SetConfig { column, .. } => one_text(&column, "")?.schema(),
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
@@ -152,9 +173,8 @@ impl Session {
         Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
     }
 
-    /// `ends_batch` says that no statement comes between it and the end of its batch.
-    pub async fn run(&mut self, sql: &str, ends_batch: bool, cancellation: &Cancellation) -> Result<Reply> {
-        let caller = self.caller()?;
+    pub async fn run(&mut self, sql: &str, next: Next, cancellation: &Cancellation) -> Result<Reply> {
+        let caller = self.caller(next)?;
         Ok(match Command::of(sql)? {
             // If a mode is refused, the transaction has begun and failed. A script's next statements must not run outside one.
             Command::Begin(modes) => {
@@ -165,9 +185,10 @@ impl Session {
             Command::End { commits, chains } => {
                 let commits = commits && !self.transaction.has_failed;
                 let (chains, modes) = (chains && self.in_transaction(), self.settings.modes());
-                let outcome = if commits { Ok(()) } else { self.roll_back().await };
+                let outcome =
+                    if commits { self.commit(&caller, cancellation).await } else { self.roll_back() };
                 self.end_transaction();
-                if chains {
+                if chains && outcome.is_ok() {
                     self.begin_transaction(modes);
                 }
                 outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
@@ -214,7 +235,7 @@ impl Session {
                 if !text::only_reads(query) {
                     return Err(Error::user("unsupported", "COPY takes a query")).inspect_err(refused);
                 }
-                let reply = Box::pin(self.run(query, ends_batch, cancellation)).await?;
+                let reply = Box::pin(self.run(query, next, cancellation)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => {
@@ -230,9 +251,10 @@ impl Session {
             }
             Command::Planned => {
                 let whole = match text::changes_tables(sql) {
-                    true => self.change(sql, ends_batch, cancellation, caller).await?,
+                    true => self.change(sql, next, cancellation, caller).await?,
                     false => {
-                        let caller = Caller { snapshot: self.snapshot_to_read().await?, ..caller };
+                        let caller =
+                            Caller { snapshot: self.snapshot_to_read(sql, &caller).await?, ..caller };
                         self.gateway
                             .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
                             .await?
@@ -264,9 +286,13 @@ impl Session {
     }
 
     /// `None` for the newest.
-    async fn snapshot_to_read(&mut self) -> Result<Option<SnapshotId>> {
+    async fn snapshot_to_read(&mut self, sql: &str, caller: &Caller) -> Result<Option<SnapshotId>> {
         let Self { gateway, settings, transaction, .. } = self;
         if transaction.snapshot.is_none() && settings.isolation() != Isolation::ReadCommitted {
+            if !transaction.draft.is_empty() {
+                return Err(only_reads());
+            }
+            gateway.gather_history_for(sql, caller).await;
             transaction.snapshot = Some(gateway.coordinator.newest_snapshot_id().await?);
         }
         transaction.has_queried = true;
@@ -276,30 +302,19 @@ impl Session {
     async fn change(
         &mut self,
         sql: &str,
-        ends_batch: bool,
+        next: Next,
         cancellation: &Cancellation,
         caller: Caller,
     ) -> Result<Whole> {
         let Self { gateway, settings, transaction, earshot, changer, .. } = self;
-        let load_id = format!("{:032x}", rand::random::<u128>());
-        let running = gateway.change(sql, &load_id, cancellation, &caller, earshot.clone());
-        let judging = async {
-            check_length(sql)?;
-            if settings.is_read_only() {
-                return Err(Error::user("read_only", "this transaction is READ ONLY"));
-            }
-            transaction.require_isolated(settings.isolation(), ends_batch)?;
-            let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
-            transaction.require_allowed(&effect, ends_batch).map(|()| effect)
-        };
-        let effect = judging.await.inspect_err(|error| {
+        check_length(sql).and(transaction.require_changeable(settings, next)).inspect_err(|error| {
             let mut audit = gateway.audit(&caller, "query", sql);
             audit.entry.client = earshot.address();
             audit.refused(error);
         })?;
         transaction.has_queried = true;
         *changer = Some(caller.clone());
-        transaction.record((effect, &load_id), gateway, running).await.map(|(whole, _)| whole)
+        gateway.change(sql, cancellation, &caller, earshot.clone()).await
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
@@ -316,8 +331,9 @@ impl Session {
     fn assign(&mut self, assignments: &[Assignment]) -> Result<()> {
         let level = self.settings.isolation();
         assignments.iter().try_for_each(|assignment| self.settings_to_change().assign(assignment))?;
-        if self.in_transaction() && self.transaction.has_queried && self.settings.isolation() != level {
-            let message = "set a transaction's isolation level before its first query";
+        let is_settled = self.transaction.has_queried || self.transaction.is_under_savepoint();
+        if self.in_transaction() && is_settled && self.settings.isolation() != level {
+            let message = "set a transaction's isolation level before its first query or savepoint";
             return Err(Error::user("active_transaction", message));
         }
         Ok(())

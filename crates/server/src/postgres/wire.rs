@@ -21,6 +21,7 @@ use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
 use super::settings::{SERVER_VERSION, Settings};
+use super::transaction::Next;
 use crate::door::{Held, Visitor};
 use crate::earshot::HEARTBEAT;
 use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
@@ -108,20 +109,21 @@ impl Wire {
         }
     }
 
-    /// Whether the client has nothing more to run before its Sync. One that asks for a Flush may be waiting for the reply.
-    pub async fn ends_batch(&mut self) -> io::Result<bool> {
+    /// What follows the statement that is about to run.
+    pub async fn next(&mut self) -> io::Result<Next> {
         for at in 0..READ_AHEAD {
             if at == self.early.len() {
                 let message = self.read().await.ok_or(io::ErrorKind::UnexpectedEof)?;
                 self.early.push_back(message);
             }
             match self.early[at] {
-                In::Sync(_) | In::Flush(_) => return Ok(true),
+                In::Sync(_) => return Ok(Next::EndOfBatch),
+                In::Flush(_) => return Ok(Next::Flush),
                 In::Close(_) => {}
                 _ => break,
             }
         }
-        Ok(false)
+        Ok(Next::More)
     }
 
     /// Waits for the client to go, keeping what it sends meanwhile. The heartbeat is the one message that the
@@ -264,6 +266,8 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "unknown_table") => "42P01",
         (_, "unknown_column") => "42703",
         (_, "unknown_statement") => "26000",
+        (_, "duplicate_cursor") => "42P03",
+        (_, "duplicate_statement") => "42P05",
         (_, "read_only") => "25006",
         (_, "no_transaction") => "25P01",
         (_, "failed_transaction") => "25P02",

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
-use ballpark_catalog::{Change, Snapshot, Table};
+use arrow::datatypes::{Date32Type, Field, Schema};
+use ballpark_catalog::{Change, Reckoning, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::capitals::require_same_column;
 use ballpark_sql::normalize;
@@ -23,7 +23,7 @@ use crate::statements::definitions::target;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN old TO new, \
-                    RENAME TO name, or SET (retention = '18 months' or NULL)";
+                    RENAME TO name, SET (retention = '18 months' or NULL), or SET (newest_day = '2026-04-01')";
 
 pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     require_same(alter, &format!("ALTER TABLE {} {}", alter.name, alter.operations.iter().join(", ")), FORM)?;
@@ -121,6 +121,9 @@ pub fn with_units(interval: &str) -> String {
 
 fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Result<Write> {
     let retention = match options {
+        [SqlOption::KeyValue { key, value }] if normalize(key) == "newest_day" => {
+            return confirm_newest_day(table, &text_of(value).unwrap_or_default(), snapshot);
+        }
         [SqlOption::KeyValue { key, value }] if normalize(key) == "retention" => match text_of(value) {
             None if value.to_string() != "NULL" => return Err(unsupported(FORM)),
             retention => retention,
@@ -152,4 +155,16 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
         }
     };
     Ok(Write::Define { change: Change::Retain { table: table.name.clone(), retention }, outcome })
+}
+
+/// An admin's word that the table's rows up to this day are rightly dated, so that its retention may count from them.
+fn confirm_newest_day(table: &Table, date: &str, snapshot: &Snapshot) -> Result<Write> {
+    let no_date = |_| Error::user("bad_value", "newest_day takes a date, such as '2026-04-01'");
+    let day = Date32Type::from_naive_date(date.parse().map_err(no_date)?).into();
+    let reckoning = snapshot
+        .reckonings
+        .get(&table.id)
+        .map_or(Reckoning { day, ..Reckoning::default() }, |it| it.moved_to(day));
+    let outcome = format!("the retention of {} may count back from {date}", table.name);
+    Ok(Write::Define { change: Change::Reckon { table_id: table.id, reckoning }, outcome })
 }

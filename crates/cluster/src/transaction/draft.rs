@@ -1,0 +1,243 @@
+//! What a transaction has added and not yet committed. Nothing here does any I/O.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ballpark_catalog::{AccessChange, Change, Definition, Placed, Provenance, Snapshot, View};
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
+use parking_lot::Mutex;
+
+use crate::load::Spared;
+
+/// Its clones are the same draft.
+#[derive(Clone, Default)]
+pub struct Draft(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    tables: Vec<Written>,
+    views: Vec<NewView>,
+    /// They keep the sweep from its files.
+    spared: Vec<Spared>,
+    has_committed: bool,
+}
+
+struct NewView {
+    name: String,
+    view: View,
+    or_replace: bool,
+}
+
+/// A table that the transaction has made, or has added rows to.
+struct Written {
+    id: u64,
+    table: Definition,
+    is_new: bool,
+    /// It was made with IF NOT EXISTS and has only been added to, so one like it that somebody else makes will do as well.
+    yields: bool,
+    load_id: String,
+    segments: Vec<Placed>,
+    digest: u128,
+    closing: Vec<AccessChange>,
+    /// The readers that its name had when `closing` was worked out.
+    readers: Option<BTreeSet<String>>,
+}
+
+/// Segments that have been built for a draft.
+pub(crate) struct Added {
+    pub segments: Vec<Placed>,
+    pub spared: Spared,
+    /// Of the rows that are new.
+    pub digest: u128,
+}
+
+impl Draft {
+    pub fn is_empty(&self) -> bool {
+        let state = self.0.lock();
+        state.tables.is_empty() && state.views.is_empty()
+    }
+
+    /// Of the tables and views that it would change.
+    pub fn names(&self) -> Vec<String> {
+        let state = self.0.lock();
+        state
+            .tables
+            .iter()
+            .map(|it| &it.table.name)
+            .chain(state.views.iter().map(|it| &it.name))
+            .cloned()
+            .collect()
+    }
+
+    /// Whether some change of its transaction has taken effect.
+    pub fn has_committed(&self) -> bool {
+        self.0.lock().has_committed
+    }
+
+    pub(crate) fn mark_committed(&self) {
+        *self.0.lock() = State { has_committed: true, ..State::default() };
+    }
+
+    pub(crate) fn has_made(&self, table_id: u64) -> bool {
+        self.0.lock().tables.iter().any(|it| it.is_new && it.id == table_id)
+    }
+
+    pub(crate) fn create_table(&self, id: u64, table: Definition, if_not_exists: bool) {
+        self.0.lock().tables.push(Written { is_new: true, yields: if_not_exists, ..Written::new(id, table) });
+    }
+
+    /// Of one that it has made.
+    pub(crate) fn drop_table(&self, id: u64) {
+        self.0.lock().tables.retain(|it| it.id != id);
+    }
+
+    pub(crate) fn create_view(&self, name: &str, view: &View, or_replace: bool) {
+        let mut state = self.0.lock();
+        // The view may name their ids.
+        state.tables.iter_mut().for_each(|it| it.yields = false);
+        state.views.push(NewView { name: name.into(), view: view.clone(), or_replace });
+    }
+
+    /// Puts segments in the place of some of its own, or of none.
+    pub(crate) fn add(&self, id: u64, table: &Definition, added: Added, removed: &[SegmentId]) {
+        let mut state = self.0.lock();
+        state.spared.push(added.spared);
+        let written = state.written(id, table);
+        written.segments.retain(|it| !removed.contains(&it.info.id));
+        written.segments.extend(added.segments);
+        written.digest = written.digest.wrapping_add(added.digest);
+    }
+
+    /// Of a table that it has made.
+    pub(crate) fn correct(&self, id: u64, becomes: &Definition, added: Added, removed: &[SegmentId]) {
+        self.add(id, becomes, added, removed);
+        let mut state = self.0.lock();
+        let written = state.written(id, becomes);
+        (written.table, written.yields) = (becomes.clone(), false);
+    }
+
+    /// Changes the table's grants, as they are in `planned_on`.
+    pub(crate) fn close(&self, id: u64, table: &Definition, closing: &[AccessChange], planned_on: &Snapshot) {
+        let mut state = self.0.lock();
+        let written = state.written(id, table);
+        written.closing.extend_from_slice(closing);
+        written.readers.get_or_insert_with(|| planned_on.access.readers_of(&table.name).clone());
+    }
+
+    pub(crate) fn segments_of(&self, id: u64, is_wanted: impl Fn(&Placed) -> bool) -> Vec<Placed> {
+        let state = self.0.lock();
+        let segments = state.tables.iter().filter(|it| it.id == id).flat_map(|it| &it.segments);
+        segments.filter(|it| is_wanted(it)).cloned().collect()
+    }
+
+    /// The table, the segments and the id of the first load among its [`Self::changes`].
+    pub(super) fn first_load(&self) -> Option<(Definition, Vec<Placed>, String)> {
+        let state = self.0.lock();
+        let first = state.tables.iter().find(|it| !it.segments.is_empty())?;
+        Some((first.table.clone(), first.segments.clone(), first.load_id.clone()))
+    }
+
+    /// What would commit it. Fails if somebody else's change stands in its way.
+    pub(super) fn changes(&self, shared: &Snapshot) -> Result<Vec<Change>> {
+        let (mut state, mut changes) = (self.0.lock(), Vec::new());
+        for written in &mut state.tables {
+            written.fit_to(shared)?;
+            changes.extend(written.changes(shared.version));
+        }
+        for NewView { name, view, or_replace } in &state.views {
+            if !(*or_replace && shared.views.contains_key(name)) {
+                shared.require_unused(name).map_err(overtaken)?;
+            }
+            changes.push(Change::CreateView {
+                name: name.clone(),
+                view: view.clone(),
+                or_replace: *or_replace,
+            });
+        }
+        Ok(changes)
+    }
+
+    /// It has the version of `shared`, whose files a reader of it needs.
+    pub(super) fn laid_over(&self, shared: &Snapshot) -> Result<Snapshot> {
+        let mut own = shared.clone();
+        for change in self.changes(shared)? {
+            own.amend(&change);
+            // Workers keep what they have made of a table by its mark, and the load's own mark may yet stand for other rows.
+            if let Change::Load { table, .. } = change {
+                Arc::make_mut(&mut own.tables[&table.name]).last_loads[0] = rand::random();
+            }
+        }
+        Ok(own)
+    }
+}
+
+impl State {
+    fn written(&mut self, id: u64, table: &Definition) -> &mut Written {
+        let at = self.tables.iter().position(|it| it.id == id).unwrap_or_else(|| {
+            self.tables.push(Written::new(id, table.clone()));
+            self.tables.len() - 1
+        });
+        &mut self.tables[at]
+    }
+}
+
+impl Written {
+    fn new(id: u64, table: Definition) -> Self {
+        let (is_new, yields, segments, digest, closing, readers) = Default::default();
+        Self {
+            id,
+            table,
+            is_new,
+            yields,
+            load_id: uuid::Uuid::new_v4().to_string(),
+            segments,
+            digest,
+            closing,
+            readers,
+        }
+    }
+
+    fn fit_to(&mut self, shared: &Snapshot) -> Result<()> {
+        let name = &self.table.name;
+        let alike = shared.tables.get(name).filter(|it| it.definition() == self.table);
+        if let Some(theirs) = alike.filter(|_| self.yields) {
+            (self.id, self.is_new, self.yields) = (theirs.id, false, false);
+        }
+        if self.is_new {
+            shared.require_unused(name).map_err(overtaken)?;
+        } else if alike.is_none_or(|it| it.id != self.id) {
+            return Err(overtaken(Error::user(
+                "table_changed",
+                format!("table {name} was dropped, renamed or altered"),
+            )));
+        }
+        if self.readers.as_ref().is_some_and(|readers| readers != shared.access.readers_of(name)) {
+            return Err(overtaken(Error::user(
+                "table_changed",
+                format!("the grants of {name} were changed"),
+            )));
+        }
+        Ok(())
+    }
+
+    fn changes(&self, begun: u64) -> impl Iterator<Item = Change> {
+        let creation = self.is_new.then(|| Change::CreateReserved { id: self.id, table: self.table.clone() });
+        let load = (!self.segments.is_empty()).then(|| Change::Load {
+            table: self.table.clone(),
+            table_id: Some(self.id),
+            load_id: Some(self.load_id.clone()),
+            begun,
+            segments: self.segments.clone(),
+            provenance: Provenance { digest: self.digest, ..Provenance::default() },
+            new_files_only: false,
+            files_seen: None,
+            refreshes: Vec::new(),
+        });
+        self.closing.iter().cloned().map(Change::Access).chain(creation).chain(load)
+    }
+}
+
+fn overtaken(why: Error) -> Error {
+    why.during("somebody else's change came first, so this transaction can change nothing")
+}

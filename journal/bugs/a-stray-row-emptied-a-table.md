@@ -1,0 +1,19 @@
+# A stray row made a retention empty a table
+
+**Found by.** A model tester of the records against the promises (RA01, RA02, RA07). W01 was a known issue.
+
+**How it showed.** A table whose newest row was two years old got one row of today. Within five seconds its retention had deleted all the others, and
+undoing that load left the table empty. Clocks that had always been wrong did the same. With `max_queries` at 0 for all users, no retention ran.
+
+**Cause.** Age counted from the newest row, whatever had put it there. An undo made each later expiry again, as if it were somebody's DELETE.
+And the cluster planned its own deletions as a user.
+
+**Fix.** The catalog keeps the day that each retention counts from. That day moves along the days that have rows, and stops before an unusual gap until an admin
+confirms it (`correct/jumps.rs`). Gaps are judged, and not the size of the step or of the expiry, so that a year of days in one load expires the rest unasked.
+An expiry is recorded with its day, and an undo makes it again only if the table has a row of that day without the load. The cluster's own deletions pass no user's admission.
+
+**Test.** tests/defects/test_retention.py, `test_rows_outlast_clocks_that_no_node_*` in tests/defects/test_remnants.py, and the unit tests in `correct/jumps.rs`.
+
+**Cost.** The catalog's format is 16. A feed that pauses for over a week expires nothing more until it is confirmed. The time column is read when the newest day moves
+by over a week, and again as a held table changes, for at most a twentieth of the time. An undo across an expiry makes the later corrections again. It may bring back
+rows that were due anyway, until the next pass, five seconds later. A jump from before the history that is kept, in a table that has never had a retention, is not noticed.

@@ -1,0 +1,98 @@
+"""A retention follows its table's ordinary progress unasked, and neither a stray row nor an undone load costs any rows."""
+
+import json
+
+import pytest
+from harness import Refused, eventually
+
+DAYS = "SELECT i AS id, DATE '2020-01-01' + i::INT AS day FROM range({}, {}) t(i)"
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    return module_up("--workers 2 --partitions 4")
+
+
+def ids(cluster, table):
+    return [id for (id,) in cluster.sql(f"SELECT id FROM {table} ORDER BY id")]
+
+
+def jump(cluster, table):
+    return next(it.get("jump") for it in json.load(cluster.http("GET", "/v1/status"))["tables"] if it["name"] == table)
+
+
+def with_retention(cluster, table, kind="DATE"):
+    """Days 0 to 29, of which the first is just within the retention."""
+    cluster.load(table, f"SELECT id, day::{kind} AS day FROM ({DAYS.format(0, 30)})", "--time-column day")
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '29 days')")
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_a_stray_row_expires_nothing_and_can_be_undone(cluster, kind):
+    with_retention(cluster, table := f"stray_{kind.lower()}", kind)
+    cluster.load(table, f"SELECT 5000::BIGINT AS id, {kind} '2024-02-29' AS day", "--load-id stray")
+    assert eventually(lambda: jump(cluster, table)) == {"from": "2020-01-30", "to": "2024-02-29"}
+    assert f"ALTER TABLE \"{table}\" SET (newest_day = '2024-02-29')" in cluster.run("status").stdout
+    cluster.sql(f"INSERT INTO {table} VALUES (30, '2020-01-31')")
+    eventually(lambda: ids(cluster, table) == [*range(1, 31), 5000])
+    cluster.run("undo", table, "stray")
+    eventually(lambda: not jump(cluster, table))
+    assert ids(cluster, table) == [*range(1, 31)]
+
+
+def test_a_jump_is_held_beyond_the_history_and_a_restart_until_an_admin_confirms_it(up):
+    cluster = up("--workers 1 --coordinator-flag=--history-seconds=1")
+    cluster.load("t", DAYS.format(-1, 30), "--time-column day")
+    cluster.sql("ALTER TABLE t SET (retention = '29 days')")
+    eventually(lambda: ids(cluster, "t") == [*range(30)])
+    cluster.load("t", DAYS.format(700, 720))
+    eventually(lambda: jump(cluster, "t"))
+    version = cluster.last("SELECT COUNT(*) FROM t")["snapshot"]
+    eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
+    cluster.manage("down")
+    cluster.manage("up")
+    cluster.load("t", DAYS.format(-1, 0))
+    eventually(lambda: ids(cluster, "t") == [*range(30), *range(700, 720)])
+    confirm = f"ALTER TABLE t SET (newest_day = '{jump(cluster, 't')['to']}')"
+    with pytest.raises(Refused, match="forbidden"):
+        cluster.sql(confirm, token=cluster.tokens["loader"])
+    cluster.sql(confirm)
+    eventually(lambda: ids(cluster, "t") == [*range(700, 720)] and not jump(cluster, "t"))
+
+
+def test_a_year_of_days_in_one_load_expires_the_rest_unasked_and_its_undo_brings_them_back(cluster):
+    with_retention(cluster, "caught_up")
+    cluster.load("caught_up", DAYS.format(30, 400), "--load-id year")
+    eventually(lambda: ids(cluster, "caught_up") == [*range(370, 400)])
+    cluster.run("undo", "caught_up", "year")
+    assert ids(cluster, "caught_up") == [*range(30)]
+
+
+def test_rows_that_an_undo_brings_back_from_an_expiry_miss_no_correction(cluster):
+    with_retention(cluster, "corrected")
+    cluster.load("corrected", DAYS.format(34, 35), "--load-id early")
+    eventually(lambda: ids(cluster, "corrected") == [*range(5, 30), 34])
+    assert cluster.sql("DELETE FROM corrected WHERE id = 2") == [["deleted 0 rows"]]
+    cluster.run("undo", "corrected", "early")
+    assert ids(cluster, "corrected") == [0, 1, *range(3, 30)]
+
+
+def test_an_undo_brings_back_no_row_that_would_have_expired_anyway(cluster):
+    with_retention(cluster, "anyway")
+    cluster.sql("ALTER TABLE anyway SET (retention = NULL)")
+    for load_id in ["first", "second"]:
+        cluster.load("anyway", DAYS.format(30, 35), f"--load-id {load_id}")
+    cluster.sql("ALTER TABLE anyway SET (retention = '29 days')")
+    eventually(lambda: ids(cluster, "anyway")[0] == 5)
+    cluster.sql("ALTER TABLE anyway SET (retention = NULL)")
+    cluster.run("undo", "anyway", "second")
+    assert ids(cluster, "anyway") == [*range(5, 35)]
+
+
+def test_a_limit_for_all_users_does_not_stop_the_clusters_own_work(up):
+    cluster = up("--workers 1")
+    with_retention(cluster, "t")
+    cluster.sql("ALTER USER admin SET max_queries = off")
+    cluster.sql("ALTER USER ALL SET max_queries = 0")
+    cluster.load("t", DAYS.format(20, 31), "--replace-where id>=20")
+    eventually(lambda: ids(cluster, "t") == [*range(1, 31)])
