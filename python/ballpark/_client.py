@@ -7,24 +7,23 @@ import json
 import os
 import random
 import re
-import sys
 import time
 import uuid
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import date, datetime, timezone
 from decimal import Decimal
 from functools import cache
 from http.client import HTTPResponse
-from numbers import Number
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
 from ._connection import Coordinators, Error, Interrupted
+from ._containers import require_items, to_table
 from ._embedded import Embedded
 from ._update import Update
 
@@ -107,6 +106,9 @@ class Client:
         for `until`. `max_step` is the largest share of an input to read between two updates. `focus`, such as
         `("lane_id", [417, 9])`, names groups to read first, which then decide `until` in place of the largest.
         """
+        require_items(parameters, "the parameters", in_order=True)
+        if focus:
+            require_items(focus[1], "the groups of a focus", in_order=False)
         fields = {
             "sql": sql,
             "parameters": [_parameter(value) for value in parameters] or None,
@@ -132,16 +134,7 @@ class Client:
 
         The table is created if there is none. A pandas index is loaded too, if it has a name.
         """
-        pandas = sys.modules.get("pandas")
-        is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
-        if is_pandas:
-            data = _with_index(data)
-        elif isinstance(data, Mapping):
-            # Its columns are gone through twice.
-            data = {name: list(values) if isinstance(values, Iterator) else values for name, values in data.items()}
-        rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
-        if is_pandas or isinstance(data, Mapping):
-            _require_one_kind_of_time(data, rows.schema)
+        rows = to_table(data)
         if load_id == "":
             raise ValueError("a load_id cannot be empty; leave it out for a random one")
         options = {
@@ -302,31 +295,6 @@ class Query:
             raise Interrupted(self._coordinators.cancel_change(url, query_id, OUTAGE)) from None
 
 
-def _with_index(frame: Any) -> Any:
-    """With a column for each level of its index, if any has a name and is not a copy of a column."""
-    copies = [name for name in frame.index.names if name is not None and name in frame.columns]
-    for name in copies:
-        if not frame.index.get_level_values(name).equals(frame.set_index(name).index):
-            raise ValueError(f"the index and a column are both named {name!r}, and differ; rename or drop one")
-    if all(name is None or name in copies for name in frame.index.names):
-        return frame
-    return (frame.droplevel(copies) if copies else frame).reset_index()
-
-
-def _require_one_kind_of_time(frame: Any, schema: pa.Schema) -> None:
-    """Arrow takes a column of objects for what its first is. It cuts the others to fit, and counts a number from 1970."""
-    for field, (_, values) in zip(schema, frame.items()):
-        has_objects = values.dtype == object if hasattr(values, "dtype") else not isinstance(values, (pa.Array, pa.ChunkedArray))
-        if pa.types.is_temporal(field.type) and has_objects:
-            for value in values.dropna() if hasattr(values, "dropna") else values:
-                if pa.types.is_date(field.type) and isinstance(value, datetime):
-                    raise ValueError(f"the column {field.name!r} has both dates and times; convert it to one")
-                if isinstance(value, Number) and not str(getattr(value, "dtype", "")).startswith("timedelta"):
-                    raise ValueError(f"the column {field.name!r} has the number {value} among its times; convert it")
-                if getattr(value, "nanosecond", 0) > 0:
-                    raise ValueError(f"the column {field.name!r} has nanoseconds, which would be lost; round it first")
-
-
 def _read_updates(reply: HTTPResponse) -> Iterator[dict[str, Any]]:
     for line in reply:
         fields = json.loads(line)
@@ -347,9 +315,11 @@ def _parameter(value: Any) -> Any:
     """JSON cannot tell a date, a decimal or a large integer from other things, so each value has its SQL type."""
     if isinstance(value, (str, type(None), bool)):
         return value
+    if type(value).__module__ == "numpy" and value.dtype.kind == "m":
+        raise TypeError("a parameter cannot be a timedelta; give text, a number, a date, or a list")
     if type(value).__module__ == "numpy" and value.dtype.name.endswith("[ns]"):
         # As they stand, these would become integers.
-        given, value = value, value.astype(f"{value.dtype.kind}8[us]")
+        given, value = value, value.astype("M8[us]")
         if (given > value).any():
             raise ValueError(NANOSECONDS)
     if isinstance(value, datetime):

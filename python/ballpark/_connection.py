@@ -27,6 +27,9 @@ class Error(Exception):
         self.code = code
         self.transient = transient
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.code, str(self), self.transient), self.__dict__
+
 
 class Interrupted(KeyboardInterrupt):
     """Ctrl-C during a change. `committed` says whether the change was made, and is None if that is not known."""
@@ -86,7 +89,7 @@ class Coordinators:
         connection = self._connect(url, patience)
         try:
             # A refusal may come before the body has all been sent, and says more than a broken pipe does.
-            with suppress(BrokenPipeError, ConnectionResetError):
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 headers = {
                     "Authorization": f"Bearer {self._token}",
                     "Accept": "application/vnd.ballpark.arrow",
