@@ -187,7 +187,7 @@ impl FlightSqlService for Flight {
         command: sql::CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<sql::DoPutPreparedStatementResult, Status> {
-        let literals = parameters(&mut request.into_inner()).await?;
+        let literals = parameters(&mut request.into_inner()).await?.ok_or_else(not_one_row)?;
         let prepared = Prepared { literals, ..Prepared::read(&command.prepared_statement_handle)? };
         Ok(sql::DoPutPreparedStatementResult { prepared_statement_handle: Some(prepared.handle()) })
     }
@@ -206,9 +206,8 @@ impl FlightSqlService for Flight {
         mut request: Upload,
     ) -> Result<i64, Status> {
         let mut prepared = Prepared::read(&command.prepared_statement_handle)?;
-        if text::parameter_count(&prepared.sql) > 0 {
-            prepared.literals = parameters(request.get_mut()).await?;
-        }
+        let Some(literals) = parameters(request.get_mut()).await? else { return Ok(0) };
+        prepared.literals = literals;
         self.update(&prepared.bound()?, request).await
     }
 
@@ -280,9 +279,12 @@ fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Statu
     SETTINGS.iter().try_fold(usual, set).map_err(status)
 }
 
-/// The one row of an upload, as literals.
-async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>, Status> {
-    let not_one_row = || Status::invalid_argument("parameters are bound one row at a time");
+fn not_one_row() -> Status {
+    Status::invalid_argument("parameters are bound one row at a time")
+}
+
+/// The one row of an upload, as literals, or `None` if it has columns but no row. A driver that binds nothing sends no columns.
+async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Option<Vec<String>>, Status> {
     let (mut schema, mut decoder, mut row, mut bytes) = (None, ipc::Decoder::default(), None, 0);
     while let Some(FlightData { data_header, data_body, .. }) = upload.try_next().await? {
         bytes += data_header.len() + data_body.len();
@@ -294,6 +296,7 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
             None => schema = Some(ipc::schema(&data_header).map_err(status)?),
             Some(schema) => {
                 match decoder.batch(schema, &data_header, &Buffer::from(data_body)).map_err(status)? {
+                    Some(batch) if batch.num_rows() == 0 => {}
                     Some(batch) if batch.num_rows() != 1 || row.is_some() => return Err(not_one_row()),
                     batch => row = batch.or(row),
                 }
@@ -302,7 +305,9 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
     }
     // Columns may share a dictionary, so their values may be far longer than the upload.
     let (mut literals, mut all) = (Vec::new(), String::new());
-    let row = row.ok_or_else(not_one_row)?;
+    let Some(row) = row else {
+        return Ok(schema.is_none_or(|it| it.fields().is_empty()).then_some(literals));
+    };
     for (field, value) in row.schema().fields().iter().zip(row.columns()) {
         if let Some(kind) = ballpark_storage::disguise_of(field) {
             return Err(Status::invalid_argument(format!("a parameter cannot be of the type {kind}")));
@@ -312,7 +317,7 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
         check_length(&all).map_err(status)?;
         literals.push(literal);
     }
-    Ok(literals)
+    Ok(Some(literals))
 }
 
 fn literal(value: &dyn Array) -> Result<String, Error> {

@@ -1,6 +1,6 @@
-//! Ctrl-C during a statement that changes something.
+//! Ctrl-C, which ends the statement that it meets and all that were to follow.
 //!
-//! Closing the connection would leave open whether the change was committed. So the cancel is a request of its own,
+//! Closing the connection would leave open whether a change was committed. So its cancel is a request of its own,
 //! and the statement's last update says which of the two came first.
 
 use async_stream::try_stream;
@@ -8,6 +8,7 @@ use ballpark_error::{Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Client;
@@ -15,16 +16,47 @@ use super::update::{State, Update};
 
 type Updates = BoxStream<'static, Result<Update>>;
 
+/// Counts the presses since it was made. None is missed for want of somebody who waits for it at that moment.
+#[derive(Clone)]
+pub struct CtrlC(watch::Receiver<usize>);
+
+impl CtrlC {
+    pub fn listen() -> Result<Self> {
+        let (mut presses, (count, counted)) = (signal(SignalKind::interrupt())?, watch::channel(0));
+        tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    Some(()) = presses.recv() => count.send_modify(|count| *count += 1),
+                    () = count.closed() => break,
+                }
+            }
+        });
+        Ok(Self(counted))
+    }
+
+    pub async fn pressed(&self, times: usize) {
+        _ = self.0.clone().wait_for(|count| *count >= times).await;
+    }
+
+    /// For work that may be dropped at any point. It does not begin after a press.
+    pub async fn unless_pressed<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.pressed(1) => Err(Error::user("cancelled", "cancelled; no further statement was run")),
+            outcome = work => Ok(outcome),
+        }
+    }
+}
+
 /// The same updates. The first Ctrl-C asks for a cancel, and a second stops waiting for the outcome.
-pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates) -> Result<Updates> {
-    let mut ctrl_c = signal(SignalKind::interrupt())?;
+pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates, ctrl_c: CtrlC) -> Updates {
     let updates = try_stream! {
         let (mut is_interrupted, mut query_id, mut cancelling) = (false, None::<String>, None);
         loop {
             let next = tokio::select! {
                 biased;
                 update = updates.try_next() => Some(update),
-                _ = ctrl_c.recv() => None,
+                () = ctrl_c.pressed(1 + usize::from(is_interrupted)) => None,
             };
             match next {
                 Some(update) => {
@@ -49,7 +81,7 @@ pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates) -> Result<Updates>
             }
         }
     };
-    Ok(updates.boxed())
+    updates.boxed()
 }
 
 fn notice(state: State) -> &'static str {

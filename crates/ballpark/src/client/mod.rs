@@ -114,7 +114,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Query { sql: Some(sql), options } => {
-                query::show(&Client::from_env()?, &sql, &options).await
+                query::show(&Client::from_env()?, &sql, &options, &interrupt::CtrlC::listen()?).await
             }
             Self::Query { sql: None, options } => shell::run(&Client::from_env()?, options).await,
             Self::LoadFilesOf => {

@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use serde_json::Value;
 
 use super::connection::Client;
+use super::interrupt::CtrlC;
 use super::table::{Screen, frame};
 use super::update::{Cell, Query, State, Update};
 use super::{files, interrupt};
@@ -49,11 +50,8 @@ pub enum Format {
 }
 
 /// Shows a query until it ends, or until Ctrl-C cancels it.
-pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
-    let sql = tokio::select! {
-        sql = files::load_named(client, sql) => sql?,
-        _ = tokio::signal::ctrl_c() => return Err(Error::user("cancelled", "the load was cancelled")),
-    };
+pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC) -> Result<()> {
+    let sql = ctrl_c.unless_pressed(files::load_named(client, sql)).await??;
     let on_terminal = stdout().is_terminal();
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
     let mut screen = (on_terminal && format == Format::Table).then(Screen::new);
@@ -70,7 +68,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let following = async {
         let mut updates = client.query(query);
         if !only_reads {
-            updates = interrupt::cancel_on_ctrl_c(client.clone(), updates)?;
+            updates = interrupt::cancel_on_ctrl_c(client.clone(), updates, ctrl_c.clone());
         }
         let (mut drawn_at, mut logged_error) = (None::<Instant>, f64::INFINITY);
         while let Some(update) = updates.try_next().await? {
@@ -101,7 +99,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     };
     tokio::select! {
         is_wanted = following => if !is_wanted? { return Ok(()) },
-        _ = tokio::signal::ctrl_c(), if only_reads => last.iter_mut().for_each(|update| update.state = State::Cancelled),
+        () = ctrl_c.pressed(1), if only_reads => last.iter_mut().for_each(|update| update.state = State::Cancelled),
     }
 
     let cancelled = || Error::user("cancelled", "the query was cancelled");

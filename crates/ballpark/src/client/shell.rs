@@ -8,9 +8,11 @@ use console::style;
 use rustyline::error::ReadlineError;
 use rustyline::history::DefaultHistory;
 use rustyline::{CompletionType, Config, Editor};
+use tokio::task::spawn_blocking;
 
 use super::completion::Names;
 use super::connection::Client;
+use super::interrupt::CtrlC;
 use super::query::{Format, Options, show};
 
 const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it. Tab completes names.
@@ -32,13 +34,19 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         let _ = editor.load_history(history);
         println!(r"Ballpark {}. \? for help.", env!("CARGO_PKG_VERSION"));
     }
+    // Ctrl-C ends all of a script, but only one entry of a person's.
+    let of_script = (!interactive).then(CtrlC::listen).transpose()?;
     let mut pending = String::new();
     loop {
         if interactive && pending.is_empty() {
             names.refresh(client).await;
         }
         let prompt = if pending.is_empty() { "ballpark> " } else { "       -> " };
-        let (line, ended) = match if interactive { editor.readline(prompt) } else { piped_line() } {
+        let line = match &of_script {
+            Some(ctrl_c) => ctrl_c.unless_pressed(spawn_blocking(piped_line)).await?.map_err(Error::bug)?,
+            None => editor.readline(prompt),
+        };
+        let (line, ended) = match line {
             Ok(line) => (line, false),
             Err(ReadlineError::Interrupted) => {
                 pending.clear();
@@ -59,7 +67,8 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         if entry.trim_end() == r"\q" {
             return Ok(());
         }
-        match obey(client, &entry, &mut options).await {
+        let ctrl_c = of_script.clone().map_or_else(CtrlC::listen, Ok)?;
+        match obey(client, &entry, &mut options, &ctrl_c).await {
             Err(error) if !interactive => return Err(error),
             Err(error) if error.code != "cancelled" => {
                 eprintln!("{} {}", style("error:").red().bold(), super::printable_lines(error))
@@ -78,16 +87,16 @@ fn piped_line() -> Result<String, ReadlineError> {
     }
 }
 
-async fn obey(client: &Client, entry: &str, options: &mut Options) -> Result<()> {
+async fn obey(client: &Client, entry: &str, options: &mut Options, ctrl_c: &CtrlC) -> Result<()> {
     if !entry.starts_with('\\') {
         for statement in ballpark_server::statements(entry) {
-            show(client, statement, options).await?;
+            show(client, statement, options, ctrl_c).await?;
         }
         return Ok(());
     }
     match entry.trim_end().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
-        [r"\d" | r"\dt"] => show(client, "SHOW TABLES", options).await?,
-        [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options).await?,
+        [r"\d" | r"\dt"] => show(client, "SHOW TABLES", options, ctrl_c).await?,
+        [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options, ctrl_c).await?,
         [r"\until", "off"] => options.until = None,
         [r"\until", share] => options.until = Some(ballpark_server::parse_share(share)?),
         [r"\largest", count] => options.largest = count.parse()?,

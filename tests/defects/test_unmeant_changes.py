@@ -1,0 +1,64 @@
+"""No statement runs that its user has called off, or has given no parameters for."""
+
+import os
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pyarrow as pa
+import pytest
+from adbc_driver_flightsql import dbapi
+from harness import BINARY, eventually
+
+
+@contextmanager
+def script(cluster, text):
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen([BINARY, "query"], env=variables, **pipes) as process:
+        try:
+            process.stdin.write(text.encode())
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("between", ["\n", " "])
+def test_ctrl_c_that_meets_a_commit_ends_the_script(up, between):
+    cluster = up("--workers 2")
+    cluster.load("precious", "SELECT 1 AS id")
+    workers = ["worker-0", "worker-1"]
+    # With them paused, a change commits and then waits to be mirrored.
+    for worker in workers:
+        cluster.pause(worker)
+    with script(cluster, f"CREATE VIEW committed AS SELECT 1;{between}DROP TABLE precious;\n") as process:
+        process.stdin.close()
+        eventually(lambda: any(b"committed" in it.read_bytes() for it in cluster.dir.glob("catalog/entries/[0-9]*")))
+        process.send_signal(signal.SIGINT)
+        next((line for line in process.stdout if b"running" not in line or b'"seq":0' not in line), None)
+        for worker in workers:
+            cluster.resume(worker)
+        process.stdout.read()
+        assert process.wait() != 0
+    assert cluster.sql("SELECT id FROM precious") == [[1]]
+
+
+def test_ctrl_c_ends_a_script_that_waits_for_its_next_line(up):
+    with script(up("--workers 1"), "SELECT 1;\n\\?\n") as process:
+        next(line for line in process.stdout if b"leave" in line)
+        process.send_signal(signal.SIGINT)
+        assert process.wait(30) != 0
+
+
+def test_a_change_over_flight_sql_runs_once_for_each_row_of_parameters(up):
+    cluster = up("--workers 1")
+    cluster.sql("CREATE TABLE t (id BIGINT)")
+    options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
+    url = cluster.urls[0].replace("http", "grpc")
+    with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor:
+        for value in ("1", "$1"):
+            cursor.executemany(f"INSERT INTO t VALUES ({value})", pa.table({"id": pa.array([], pa.int64())}))
+        with pytest.raises(db.Error, match="one row at a time"):
+            cursor.executemany("INSERT INTO t VALUES (2)", pa.table({"id": [1, 2, 3]}))
+        cursor.executemany("INSERT INTO t VALUES (3)", None)
+    assert cluster.sql("SELECT id FROM t") == [[3]]
