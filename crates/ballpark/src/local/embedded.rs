@@ -3,6 +3,7 @@
 //! It is an ordinary local cluster of one worker, in a folder of the user's, and it runs only while some client
 //! holds it. A client holds it through a process of its own, `ballpark cluster hold`, whose standard input it keeps
 //! open. However the client ends, even by SIGKILL, that input closes, and the last holder to leave stops the nodes.
+//! Until then, a holder starts again any node that has crashed.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, BufRead, BufReader, Write};
@@ -10,11 +11,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogKind, Folder, Up, down};
+use super::manifest::Manifest;
+use super::{CatalogKind, Folder, Up, down, process};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// The line that a holder prints once the cluster serves.
 #[derive(Serialize, Deserialize)]
@@ -66,19 +71,36 @@ pub(super) async fn hold() -> Result<()> {
 
     turn.lock()?;
     holders.lock_shared()?;
-    let cluster = one_worker(&dir).start().await?;
+    let mut cluster = one_worker(&dir).start().await?;
     turn.unlock()?;
 
-    let address = Address { url: cluster.urls.join(","), token: cluster.token, dir: dir.clone() };
+    let address = Address { url: cluster.urls.join(","), token: cluster.token.clone(), dir: dir.clone() };
     // Whatever goes wrong with either pipe, it means that the client has gone.
     let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&address).map_err(Error::bug)?);
-    let _ = io::copy(&mut io::stdin(), &mut io::sink());
+    let mut client = tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    // The folder may be deleted, and another cluster made in its place.
+    let described = || Manifest::read(&dir).ok().filter(|now| now.token == address.token);
+    while tokio::time::timeout(LOOK_EVERY, &mut client).await.is_err() {
+        let Some(now) = described() else { continue };
+        cluster = now;
+        if cluster.nodes.iter().any(|node| process::is_dying(node) && !process::is_stopping(&cluster, node)) {
+            turn.lock()?;
+            // The node's log says why it does not start, and the next look tries again.
+            cluster = one_worker(&dir).start().await.unwrap_or(cluster);
+            turn.unlock()?;
+        }
+    }
 
     turn.lock()?;
     let is_last = holders.try_lock().is_ok();
     // The next in turn must not find this lock still held.
     holders.unlock()?;
-    if is_last { down(&dir).await } else { Ok(()) }
+    match described() {
+        Some(_) if is_last => down(&dir).await?,
+        None if is_last => process::kill_orphans(&cluster),
+        _ => {}
+    }
+    Ok(())
 }
 
 fn folder() -> Result<PathBuf> {

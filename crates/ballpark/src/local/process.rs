@@ -162,6 +162,16 @@ pub async fn ended(cluster: &Manifest, nodes: &[&Node], within: Duration) -> boo
     true
 }
 
+/// Kills the nodes whose folder has been deleted. Each is known by the deleted lock that it still has open.
+pub fn kill_orphans(cluster: &Manifest) {
+    for node in &cluster.nodes {
+        let lock = fs::read_link(format!("/proc/{}/fd/0", node.pid));
+        if lock.is_ok_and(|lock| lock.ends_with(format!("run/{}.lock (deleted)", node.name))) {
+            _ = kill(Pid::from_raw(node.pid as i32), Signal::SIGKILL);
+        }
+    }
+}
+
 /// Stops a node without failing any query.
 pub async fn drain(cluster: &Manifest, node: &Node) -> Result<()> {
     end(cluster, &[node], true).await
