@@ -79,8 +79,8 @@ impl Holder for WorkerNode {
         self.distrust(&[id]).await;
     }
 
-    fn forget_indexes(&self) {
-        self.tasks.forget_indexes();
+    fn forget_indexes(&self) -> bool {
+        self.tasks.forget_indexes()
     }
 
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes> {

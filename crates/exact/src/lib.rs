@@ -111,7 +111,8 @@ pub trait Holder: Send + Sync + 'static {
     async fn check_segment(self: Arc<Self>, id: SegmentId);
 
     /// Frees what it keeps only to make later queries quicker.
-    fn forget_indexes(&self);
+    /// Returns whether that leaves the node with nothing of any query with estimates.
+    fn forget_indexes(&self) -> bool;
 
     /// Runs a job on a thread that gives way to queries with estimates.
     async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes>;

@@ -78,6 +78,12 @@ pub fn is_nearly_full() -> bool {
     free(held_once_tidy()) < needed(total(), 0, 0)
 }
 
+/// Whether so many bytes, and their copies, would leave that reserve alone. Unlike [`afford`], it takes nothing for a trifle.
+pub fn has_room_for(bytes: usize) -> bool {
+    let fits = |held: usize| free(held) >= needed(total(), 0, bytes);
+    fits(held().unwrap_or(0)) || fits(held_once_tidy())
+}
+
 /// The bytes that this process could have, were it to hold none.
 pub fn capacity() -> usize {
     let held = held().unwrap_or(0);

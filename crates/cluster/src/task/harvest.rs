@@ -44,14 +44,26 @@ impl Memory {
     /// Makes room for a reply before it is read. Replies may take as much again as totals do, or twice that if they are
     /// one query's. None waits for room, since its first megabytes would wait here with it: a large query fails instead.
     pub(super) fn receive(self: &Arc<Self>, run: Uuid, bytes: usize) -> Result<Arrival> {
+        if self.is_large(bytes) {
+            let others: usize = self.arriving.lock().iter().filter(|it| *it.0 != run).map(|it| it.1).sum();
+            // The budgets of replies, totals and unread answers are each kept, but together they can fill a node.
+            // The replies of other queries have already made about half of their copies.
+            if !ballpark_memory::has_room_for(bytes + others / 2) {
+                return Err(crowded_out());
+            }
+        }
         let mut arriving = self.arriving.lock();
         let (all, own) = (arriving.values().sum::<usize>() + bytes, arriving.get(&run).unwrap_or(&0) + bytes);
         let has_company = all - own > self.limit / 2;
-        if all > if has_company { self.limit } else { 2 * self.limit } && own > self.limit / 128 {
+        if all > if has_company { self.limit } else { 2 * self.limit } && self.is_large(own) {
             return Err(crowded_out());
         }
         arriving.insert(run, own);
         Ok(Arrival { memory: self.clone(), run, bytes })
+    }
+
+    fn is_large(&self, bytes: usize) -> bool {
+        bytes > self.limit / 128
     }
 }
 
@@ -167,7 +179,15 @@ impl Harvest {
             true => Err(Error::transient("cancelled", "nobody waits for these totals")),
             false => Ok(()),
         };
-        self.pool.run(priority, move || work(&mut crop.lock(), &stop)).await
+        let work = move || {
+            let crop = &mut *crop.lock();
+            // Large totals are copied several times on their way, and the allocator would keep every copy for seconds.
+            if crop.reservation.memory.is_large(crop.reservation.bytes) {
+                ballpark_memory::tidy();
+            }
+            work(crop, &stop)
+        };
+        self.pool.run(priority, work).await
     }
 
     pub fn effort(&self) -> Effort {

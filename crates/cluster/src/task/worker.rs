@@ -116,11 +116,21 @@ impl Tasks {
         }
     }
 
-    /// Those that a query is using are made again.
-    pub fn forget_indexes(&self) {
+    /// Those that a query is using are made again. Returns whether nothing of any query is left.
+    pub fn forget_indexes(&self) -> bool {
         self.indexes.clear();
         self.ranges.clear();
         self.sizes.clear();
+        // A run keeps its lookups after its query has ended. Only a shuffle's has rows that are dear to replace.
+        let is_plain = |run: &Run| run.program.get().is_some_and(|it| it.recipe().shuffled().is_none());
+        self.idle_runs().filter(|(_, run)| is_plain(run)).for_each(|(id, _)| self.runs.invalidate(&*id));
+        self.runs.run_pending_tasks();
+        self.idle_runs().filter(|(_, run)| run.program.get().is_none()).count() == self.runs.iter().count()
+    }
+
+    /// Those that have no task under way. The cache has one reference to each, and the iterator gives another.
+    fn idle_runs(&self) -> impl Iterator<Item = (Arc<Uuid>, Arc<Run>)> {
+        self.runs.iter().filter(|(_, run)| Arc::strong_count(run) <= 2)
     }
 
     /// The tables of which queries have lately needed every segment here.

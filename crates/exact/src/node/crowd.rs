@@ -13,6 +13,8 @@
 //! | much                | other attempts, or a load   | [`CROWDED_OUT`]   |
 //! | much                | queries with estimates      | [`NODE_IS_FULL`]  |
 //! | much                | been idle for a while       | [`LIKELY_GREEDY`] |
+//!
+//! A node that has forgotten all that queries with estimates kept on it, and has had no large work since, counts as idle.
 
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -44,6 +46,8 @@ const TO_LEAVE: (Duration, Duration) = (Duration::from_millis(400), Duration::fr
 const SETTLED: Duration = Duration::from_secs(2);
 /// A query with estimates may keep memory on a node for so long between two of its tasks.
 const BETWEEN_TASKS: Duration = Duration::from_secs(10);
+/// A node that has had no large work for so long is not about to build again what it forgets.
+const LULL: Duration = Duration::from_millis(200);
 /// A node holds little if it is under this share of its memory, or these bytes, which even an idle one may hold.
 const LITTLE: (usize, usize) = (8, 64 << 20);
 
@@ -51,6 +55,8 @@ const LITTLE: (usize, usize) = (8, 64 << 20);
 static ALL: Mutex<Vec<Weak<Condition>>> = Mutex::new(Vec::new());
 /// When an attempt last found the node short.
 static SHORT_AT: Mutex<Option<Instant>> = Mutex::new(None);
+/// When the node was last left with nothing of any query with estimates.
+static EMPTIED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 /// Many threads see one shortage, and each would choose another attempt to make way.
 static CHOOSING: Mutex<()> = Mutex::new(());
 
@@ -68,6 +74,11 @@ pub(super) fn is_making_room() -> bool {
 pub(super) fn holds_little() -> bool {
     ballpark_memory::give_back();
     ballpark_memory::held().unwrap_or(0) < (ballpark_memory::total() / LITTLE.0).max(LITTLE.1)
+}
+
+/// Whether what the node holds may be that of large work which is still going on.
+fn may_hold_large_work() -> bool {
+    had_large_work_within(EMPTIED_AT.lock().map_or(BETWEEN_TASKS, |at| at.elapsed().min(BETWEEN_TASKS)))
 }
 
 /// The verdict on work for another node's attempt, which was refused memory and has freed what it had.
@@ -119,6 +130,22 @@ impl Condition {
         self.end_with(crowded(if is_in_doubt { NO_VERDICT_YET } else { CROWDED_OUT }));
     }
 
+    fn forget_indexes(&self) {
+        let now = Instant::now();
+        if self.holder.as_ref().is_some_and(|holder| holder.forget_indexes()) {
+            *EMPTIED_AT.lock() = Some(now);
+        }
+    }
+
+    /// As a query that was refused memory tries again. Only the first member to run short has forgotten anything, so the
+    /// query would otherwise be refused once by each of the others too.
+    pub fn clear_idle_node(&self) {
+        if self.neighbours().is_empty() && !had_large_work_within(LULL) {
+            self.forget_indexes();
+            ballpark_memory::give_back();
+        }
+    }
+
     /// Once it has left.
     pub fn verdict(&self, company: &Company) -> Error {
         let (holds_little, is_alone) = (holds_little(), company.attempts.is_empty());
@@ -126,16 +153,17 @@ impl Condition {
             return crowded(CROWDED_OUT);
         }
         let are_settled = company.attempts.iter().all(|it| it.opened + SETTLED < self.opened);
+        let could_be_full = may_hold_large_work();
         if !holds_little && are_settled {
             // The next attempt is not to fail for what earlier queries left behind.
-            self.holder.as_ref().inspect(|holder| holder.forget_indexes());
+            self.forget_indexes();
         }
         match (holds_little, is_alone) {
             (true, true) if !company.has_large_work => ballpark_memory::shortage(),
             (true, true) => crowded(LIKELY_GREEDY),
             (true, false) if self.found_node_empty && are_settled => crowded(LIKELY_GREEDY),
             (_, false) => crowded(CROWDED_OUT),
-            (false, true) if had_large_work_within(BETWEEN_TASKS) => crowded(NODE_IS_FULL),
+            (false, true) if could_be_full => crowded(NODE_IS_FULL),
             (false, true) => crowded(LIKELY_GREEDY),
         }
     }

@@ -189,6 +189,9 @@ impl Sandbox {
             has_left: false.into(),
             runtime: Mutex::default(),
         });
+        if was_crowded && !condition.found_node_empty {
+            condition.clear_idle_node();
+        }
         let (shared, leaving) = (condition.clone(), condition.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
