@@ -15,22 +15,29 @@ runners = $(shell n=$$(($(1))) m=$$(($(GIBIBYTES) / $(2))); n=$$((n < m ? n : m)
 TEST_THREADS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) * 2 / 5)))
 # Without a folder of its own, a run of pytest that ends deletes the files of any that runs beside it.
 PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m pytest --quiet --durations 5 --basetemp "$$scratch"
-# A large machine runs independent steps side by side, and gives a third of its cores to `test-defects` meanwhile.
+# A large machine runs independent steps side by side, each on cores of its own.
 AT_ONCE := --no-print-directory $(if $(IS_LARGE),--jobs --output-sync)
 on_cores = $(if $(IS_LARGE),taskset -c $(shell $(PYTHON) -c 'import os; print(*sorted(os.sched_getaffinity(0))[$(1)], sep=",")'))
-timed-test-defects: CONFINED = $(call on_cores,:$(CORES) // 3)
-timed-test-long timed-test-short timed-test-clients timed-test-judge: CONFINED = $(call on_cores,$(CORES) // 3:)
+timed-test-clients timed-test-judge: CONFINED = $(call on_cores,:$(CORES) // 3)
+timed-test-long: CONFINED = $(call on_cores,$(CORES) // 3:)
+timed-test-defects: CONFINED = $(call on_cores,:$(CORES) // 2)
+timed-test-short: CONFINED = $(call on_cores,$(CORES) // 2:)
 # The build is the critical path, and leaves most cores idle in its second half.
 timed-lint-rust: CONFINED = nice -n 19
 TIMES := target/test-times
-CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast -- --test-threads $(TEST_THREADS)
+LOGS := target/test-logs
+CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast --
 # These take minutes each. Left to their place in the alphabet, they would start late and end alone.
 LONG_TESTS := coverage:: random:: sql::intervals::
+# These wait a limited time for work that gives way to every other program, or must catch a node at one moment.
+SERIAL_TESTS := greedy:: projections:: nested::a_projection_ exact_only::a_query_ends_though_ loading::a_coordinator_that_is_paused_
+# Fresh cases are for `make fuzz`. Here they would fail a change for a bug that it did not bring.
+test-%: export PROPTEST_RNG_SEED ?= 1
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
-.PHONY: python-tools test-steps test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
+.PHONY: python-tools test-steps test-serial test-wide test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
 build:
@@ -62,18 +69,23 @@ lint-python: python-tools
 test:
 	@scripts/install-tools build lint
 	@echo "Building, and then testing. Steps that run side by side show their output when they end."
-	@mkdir -p target && rm -f $(TIMES)
-	@$(MAKE) --no-print-directory timed-test-steps; status=$$?; echo; cat $(TIMES); exit $$status
+	@rm -rf $(TIMES) $(LOGS) && mkdir -p $(LOGS)
+	@$(MAKE) --no-print-directory test-steps; status=$$?; \
+	awk '/FAILED/ { print "$(LOGS)/" $$1 }' $(TIMES) | xargs --no-run-if-empty tail --verbose --lines 150 | cut -c -400; \
+	echo; cat $(TIMES); exit $$status
 
-# `test-faults` and `test-apart` judge time limits, so each has the machine to itself. A step that fails stops no later test.
+# The steps of the first line judge time limits, so each has the machine to itself. A step that fails stops no later test.
 test-steps:
 	@$(MAKE) $(AT_ONCE) timed-tools timed-lint-rust timed-build-tests
-	@$(MAKE) --no-print-directory --keep-going timed-lint-python timed-test-faults timed-test-apart; alone=$$?; \
-	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,long short clients judge defects) && exit $$alone
+	@status=0; \
+	$(MAKE) --no-print-directory --keep-going timed-lint-python $(addprefix timed-test-,faults apart wide serial) || status=1; \
+	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,long clients judge) || status=1; \
+	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,short defects) && exit $$status
 
+timed-%: SHELL := bash
 timed-%:
-	@began=$$(date +%s); $(CONFINED) $(MAKE) --no-print-directory $*; status=$$?; \
-	printf '%-14s %4d s %s\n' $* $$(($$(date +%s) - began)) "$$([ $$status = 0 ] || echo FAILED)" | tee -a $(TIMES); \
+	@mkdir -p $(LOGS); set -o pipefail; $(CONFINED) $(MAKE) --no-print-directory $* 2>&1 | tee $(LOGS)/$*; status=$$?; \
+	printf '%-14s %4d s %s\n' $* $$SECONDS "$$([ $$status = 0 ] || echo FAILED)" | tee -a $(TIMES); \
 	exit $$status
 
 # The steps of `make test`. Each expects those before it.
@@ -81,21 +93,28 @@ build-tests:
 	cargo test $(CARGO_FLAGS) --tests --no-run
 
 test-long:
-	$(CARGO_TEST) $(LONG_TESTS)
+	$(CARGO_TEST) --test-threads $(TEST_THREADS) $(LONG_TESTS) $(SERIAL_TESTS:%=--skip %)
+
+test-serial:
+	$(CARGO_TEST) --test-threads 1 $(SERIAL_TESTS)
 
 test-short:
-	$(CARGO_TEST) $(LONG_TESTS:%=--skip %)
+	$(CARGO_TEST) --test-threads $(TEST_THREADS) $(addprefix --skip ,$(LONG_TESTS) $(SERIAL_TESTS))
 
 test-clients:
 	$(PYTEST) --numprocesses $(call runners,$(CORES) / 7,8) --dist loadfile tests/clients
 
-# These wait for half of their time, so there are more runners than cores.
+# These wait for half of their time, which leaves room for the work that nodes do in the background.
 test-defects:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) * 3 / 2,2) --dist worksteal tests/defects -m "not apart"
+	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide"
 
 # Each runner keeps to two cores of its own.
 test-apart:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m apart
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide"
+
+# And here to five.
+test-wide:
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 5,7) --dist worksteal tests/defects -m wide
 
 test-faults:
 	$(PYTHON) tests/faults/run.py --short
@@ -172,7 +191,8 @@ bench-trickle: build tools
 bench-workers: build tools
 	.tools/venv/bin/python tests/bench_workers.py 400e6 10 1000
 
-# The file readers, the nodes' ports and the SQL entry point, one after another.
+# The property tests on fresh seeds, the file readers, the nodes' ports and the SQL entry point, one after another.
 fuzz: build tools
+	cargo test $(CARGO_FLAGS) --lib --test storage
 	BALLPARK_FUZZ_SECONDS=$(FUZZ_SECONDS) cargo test $(CARGO_FLAGS) -- mutated_files no_damaged_request
 	.tools/venv/bin/python tests/fuzz_sql.py $(FUZZ_SECONDS)

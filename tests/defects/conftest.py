@@ -9,6 +9,11 @@ from harness import Cluster
 ALL_CORES = sorted(os.sched_getaffinity(0))
 
 
+def pytest_itemcollected(item):
+    if "five_cores" in item.fixturenames:
+        item.add_marker(pytest.mark.wide)
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """Deals the tests of longest.txt to the head of each runner's share, so that none of them starts late and ends alone."""
@@ -32,7 +37,7 @@ def own_cores():
 
 @pytest.fixture
 def five_cores():
-    """A node's threads follow its cores, and each takes memory. So a test of memory borrows from its neighbours."""
+    """A node's threads follow its cores, and each takes memory. A runner that has fewer borrows from its neighbours."""
     own = os.sched_getaffinity(0)
     os.sched_setaffinity(0, own | set(sorted(ALL_CORES, key=lambda core: core < min(own))[:5]))
     yield
@@ -52,6 +57,9 @@ def clusters_in(folder):
     for cluster in clusters:
         cluster.down()
     logs = [log.read_text(errors="replace") for cluster in clusters for log in cluster.dir.glob("logs/coordinator*.log")]
+    # This is shown only if the test has failed.
+    for log in sorted(folder.glob("*/cluster/logs/*.log")):
+        print(log.name, *(line[:400] for line in log.read_text(errors="replace").splitlines()[-8:]), sep="\n  ")
     shutil.rmtree(folder, ignore_errors=True)
     # Such a query still ends exact, on the exact-only path. No test may pass that way.
     assert not [line for log in logs for line in log.splitlines() if "workers disagree" in line]

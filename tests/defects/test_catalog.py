@@ -337,6 +337,7 @@ def test_K02_a_snapshot_is_on_two_hosts_before_a_query_shows_its_number(up):
     assert len(shown) > 10 and not early
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("damaged", ["entries", "end"])
 def test_K01_no_one_damaged_member_of_the_catalog_is_believed(up, damaged):
     """The file of each member in turn is changed under it, and changed back: in its records, or in where its log ends."""
@@ -344,10 +345,11 @@ def test_K01_no_one_damaged_member_of_the_catalog_is_believed(up, damaged):
     cluster.load("t", ids(0, 1000))
     for turn, member in enumerate(name for name in cluster.nodes if name.startswith("catalog")):
         cluster.sql(f"CREATE TABLE marked_{turn} (id BIGINT)")
-        time.sleep(1)  # For etcd to write it to the file.
         end = b"%020d" % next(cluster.updates("SELECT COUNT(*) FROM t"))["snapshot"]
         sound, broken = (b"marked_", b"marred_") if damaged == "entries" else (b"*\x14" + end, b"*\x14" + b"%020d" % 1)
-        with (data_dir(cluster, member) / "etcd/member/snap/db").open("r+b", buffering=0) as file:
+        stored = data_dir(cluster, member) / "etcd/member/snap/db"
+        eventually(lambda: all(mark in stored.read_bytes() for mark in (b"marked_%d" % turn, sound)))
+        with stored.open("r+b", buffering=0) as file:
             places, content = [], file.read()
             while (at := content.find(sound, places[-1] + 1 if places else 0)) >= 0:
                 places.append(at)
@@ -705,6 +707,7 @@ def test_D13_a_coordinator_that_could_not_be_told_of_a_load_hears_of_it_from_the
     assert eventually(lambda: count_or_none(cluster, url=cluster.urls[1]), 30) == 1001
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
 def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up, keep):
     """Every disk that is up has the bytes that it would have had there been no load, and one host is down. The coordinator's own is
@@ -754,6 +757,7 @@ def test_a_lost_catalog_is_not_made_again_on_the_word_of_one_worker_that_was_dow
     assert count(cluster) == 1005
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
 def test_D14_a_load_is_not_missed_when_the_catalog_is_rolled_back_to_before_a_witness_joined_and_both_witnesses_are_down(up, keep):
     """The one worker that is up was down for the joining, so all that is up looks like a restart without one host."""

@@ -389,6 +389,7 @@ def test_a_segment_whose_every_copy_is_damaged_is_not_called_safe(up):
     assert "no worker has a sound one" in cluster.run("status", check=False).stdout
 
 
+@pytest.mark.apart
 def test_B02_a_query_says_that_it_waits_for_a_segment_whose_every_copy_is_damaged(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("t", "SELECT range AS k, md5(range::TEXT) AS s FROM range(1000)")
@@ -728,6 +729,7 @@ def test_D19_a_correction_keeps_a_worker_within_its_memory(up):
     assert peak < 2 * 768 and last["state"] == "exact", (peak, last.get("error"))
 
 
+@pytest.mark.apart
 def test_D20_a_join_that_was_given_up_does_not_take_a_worker_out_later(up):
     """Two workers ask to join a coordinator that is still starting, are killed, and come back on other addresses
     through another. Then the first coordinator admits a new worker."""
@@ -791,6 +793,7 @@ def test_D22_a_load_can_be_undone_after_another_loads_row_was_deleted(up):
     assert count(cluster) == 299
 
 
+@pytest.mark.apart
 def test_D23_the_history_of_queries_goes_on_after_its_columns_are_altered(up):
     """An admin adds a column to `query_history`, and it is still filled."""
     cluster = up("--workers 2")

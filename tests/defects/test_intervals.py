@@ -244,6 +244,7 @@ def test_I14_repeats_on_the_same_data_cover_while_reads_are_shared(up):
     assert most_misses(seed=None) <= 30, "one lane's interval missed so many times in 200"
 
 
+@pytest.mark.apart
 def test_I15_the_fraction_of_a_joined_table_is_true(up):
     """A partner whose rows are sought by long keys, or whose columns are in a projection, is no further than the rows that were read."""
     cluster = up(SMALL)

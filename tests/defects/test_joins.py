@@ -35,6 +35,7 @@ def cut_off(cluster, client):
     client.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("shape, without", [("hash lookup", []), ("index lookup", ["cached_lookups"])])
 def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape, without):
     """A DELETE gives a table and the projections that it spares the same mark. Workers must still tell their indexes apart."""
@@ -62,6 +63,7 @@ def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape
     cluster.check(of_the_projection, without=without)
 
 
+@pytest.mark.apart
 def test_J01_two_projections_of_one_table_are_told_apart_after_a_delete(up):
     """They have the same id, the same mark and as many rows, and here the same types in the same places too."""
     cluster = up(f"--workers 2 --layout fixed {SMALL}")
@@ -97,6 +99,7 @@ def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
         time.sleep(0.5)
 
 
+@pytest.mark.apart
 def test_J03_a_query_that_turned_to_a_projection_is_right_after_its_client_is_cut_off(up):
     """A query that is taken up again keeps the plan that it had turned to, and reads that plan's segments."""
     cluster = up(f"--workers 2 --copies 1 --partitions 4 {SMALL}")
@@ -150,6 +153,7 @@ def test_J04_a_shuffled_join_with_a_hot_key_is_right_after_a_worker_is_lost(up):
         time.sleep(2)
 
 
+@pytest.mark.apart
 def test_J04_a_shuffle_is_right_above_indexes_from_before_and_after_a_compaction(up):
     """A small table's index outlives a compaction, which lists its rows in another order. One worker has the old index, and
     one the new. A shuffle above must not take one's parcels for the other's."""
@@ -267,6 +271,7 @@ def test_J09_a_query_waits_when_a_whole_branch_of_the_merge_tree_is_held_up(up):
     cluster.check(sql)
 
 
+@pytest.mark.apart
 def test_J10_a_projection_does_not_outlive_its_key_and_hold_up_its_table(up):
     """A key is dropped and added with another type, in one statement. Its projection must not keep the table from being split."""
     cluster = up(f"--workers 2 --partitions 2 {SMALL}")

@@ -61,6 +61,7 @@ def test_P02_a_partitioned_lookup_is_exact_after_the_partitions_grow(up):
         cluster.start(name)
 
 
+@pytest.mark.apart
 def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
     """A query loses its projection and begins again as a nested one. Its token is then resumed on the first plan."""
     cluster = up("--workers 3 --copies 1 --layout fixed")
@@ -83,6 +84,7 @@ def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
     cluster.check(sql, max_step=0.1, resume=resume)
 
 
+@pytest.mark.apart
 def test_P03_a_query_is_exact_when_it_is_resumed_with_other_techniques(up):
     """With its projection it is a plain query, and without, a nested one. The token of either serves the other."""
     cluster = up("--workers 2 --layout fixed")

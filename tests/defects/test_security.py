@@ -286,6 +286,7 @@ def test_S14_a_reader_is_not_told_the_names_of_closed_tables(up):
     assert not [reply for reply in replies if "layoffs_in_march" in str(reply)]
 
 
+@pytest.mark.apart
 def test_S15_explain_does_not_name_a_projection_of_a_closed_partner(up):
     """A reader's plan uses only the projections that SHOW PROJECTIONS would list for them."""
     cluster = up(ONE)

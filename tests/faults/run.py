@@ -158,7 +158,7 @@ def main() -> int:
     parser.add_argument("--short", action="store_true", help="the few faults that `make test` runs")
     parser.add_argument("--hold", type=float, default=4, help="the least seconds that a fault lasts")
     parser.add_argument("--judge", action="store_true", help="only judge the records of an earlier run")
-    parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="scenarios at once")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 12), help="scenarios at once")
     parser.add_argument("--binary", type=lambda path: Path(path).resolve(), default=ROOT / "target/release/ballpark")
     parser.add_argument("--out", type=lambda path: Path(path).resolve(), default=ROOT / "target/faults")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
@@ -176,6 +176,10 @@ def main() -> int:
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts |= zip(others, pool.map(partial(verdict, options=options), others))
     failed = [name for name, done in verdicts.items() if done.returncode]
+    for name in failed:
+        for log in sorted((options.out / name).glob("logs/*.log")):
+            print(log.name, *log.read_text(errors="replace").splitlines()[-3:], sep="\n  ")
+        print(verdicts[name].stdout)
     print(
         f"FAILED: {', '.join(failed)}" if failed else "Every promise held.", f"Records and logs are in {options.out}."
     )

@@ -7,6 +7,7 @@ hosts are killed, which only a cluster that has made its copies again can bear.
 
 import itertools
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from cluster import wait_for
 from crowd import Crowd, Workload
 from data import Data
 from faults import KINDS, Faults
+from judge.history import intervals
 from replays import Replays
 from scene import Scene
 
@@ -87,14 +89,20 @@ class Storm:
 
     def sit_out(self, kind: str, nodes: list[str], consequence: str | None) -> None:
         """A fault that may stop the work. A slow query of each shape is caught in the middle of it."""
-        with ThreadPoolExecutor(2 * len(self.data.questions) + 1) as pool:
+        is_due = threading.Event()
+        with ThreadPoolExecutor(2 * len(self.data.questions) + 2) as pool:
 
-            def ask_all(**options) -> list:
+            def ask_all(*reaction, **options) -> list:
                 queries = [self.client.query(shape, self.coordinators, **options) for shape in self.data.questions]
-                return [(query, pool.submit(query.run)) for query in queries]
+                return [(query, pool.submit(query.run, *reaction)) for query in queries]
 
-            caught = ask_all(max_step=0.1, max_rows=20)
-            wait_for(lambda: any(query.last and query.last["seq"] > 4 for query, _ in caught), 10, every=0.002)
+            def note_progress(update: dict) -> None:
+                if update["seq"] > 4:
+                    is_due.set()
+
+            caught = [self._ask_slowly(pool, is_due)] if consequence == "outage" else []
+            caught += ask_all(note_progress, max_step=0.1, max_rows=20)
+            is_due.wait(10)
             watching = self.replays.watching if consequence == "outage" else nullcontext
             with self.faults.strike(kind, nodes, consequence), watching():
                 load = pool.submit(self.client.load, self.data.small_load(), self.coordinators)
@@ -104,6 +112,22 @@ class Storm:
             outcome.result()
         self.settle()
         self.replays.play()
+
+    def _ask_slowly(self, pool: ThreadPoolExecutor, is_due: threading.Event) -> tuple:
+        """Returns once a query of a hundred rounds has an interval. The fault is due while it has most of them to go."""
+        shape = "shuffled" if "shuffled" in self.data.questions else next(iter(self.data.questions))
+        query, has_interval = self.client.query(shape, self.coordinators, max_step=0.01, max_rows=20), threading.Event()
+
+        def note_progress(update: dict) -> None:
+            if intervals(update):
+                has_interval.set()
+                if min(update["inputs"].values()) > 0.4:
+                    is_due.set()
+
+        outcome = pool.submit(query.run, note_progress)
+        if not has_interval.wait(WORK_AROUND):
+            raise TimeoutError(f"{shape} stated no interval before the outage: {query.last}")
+        return query, outcome
 
     def retire(self, leaving: str, meanwhile_do: Callable[[], None]) -> None:
         """Its copies must move as fast as lost ones. It may stay listed until its snapshots are history."""

@@ -27,8 +27,14 @@ pub struct Harness {
 impl Drop for Harness {
     fn drop(&mut self) {
         let logs = fs::read_dir(self.cluster.dir().join("logs")).into_iter().flatten().flatten();
-        for log in logs.flat_map(|log| fs::read_to_string(log.path())).filter(|_| !thread::panicking()) {
-            assert_eq!(log.lines().find(|line| line.contains("workers disagree")), None);
+        for path in logs.map(|log| log.path()) {
+            let log = fs::read_to_string(&path).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            // This is shown only if the test has failed.
+            println!("{}\n  {}", path.display(), lines[lines.len().saturating_sub(8)..].join("\n  "));
+            if !thread::panicking() {
+                assert_eq!(lines.iter().find(|line| line.contains("workers disagree")), None);
+            }
         }
     }
 }

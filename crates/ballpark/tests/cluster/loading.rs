@@ -112,8 +112,18 @@ fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() 
     harness.duckdb.execute(&format!("CREATE TABLE t AS {}", rows(0..3_000_000)))?;
     thread::scope(|scope| {
         let sleeper = scope.spawn(|| load_through(&urls[0], &large, "large"));
-        eventually("some parcels are done", || Ok(hosts(&harness, &[])?.len() > 40))?;
-        cluster.pause("coordinator-0")?;
+        // It stands still while the files are counted, so it cannot commit between the count and the pause.
+        eventually("some parcels are done", || {
+            for _ in 0..500 {
+                cluster.pause("coordinator-0")?;
+                if hosts(&harness, &[])?.len() > 40 {
+                    return Ok(true);
+                }
+                cluster.resume("coordinator-0")?;
+                thread::sleep(std::time::Duration::from_millis(2));
+            }
+            Ok(false)
+        })?;
         let meanwhile = || {
             ensure!(load_through(&urls[1], &small, "small")?);
             eventually("the sleeper's files are swept", || Ok(hosts(&harness, &[])?.len() == 1))

@@ -232,8 +232,13 @@ fn a_client_that_does_not_read_holds_up_nothing_and_misses_only_old_updates() ->
     let harness = start("--workers 2")?;
     let sql = "SELECT k % 5000 AS g, AVG(v), SUM(v) FROM facts GROUP BY 1";
     let updates = harness.client().query(json!({"sql": sql, "max_step": 0.005, "max_rows": 5000}))?;
-    while metric(&harness, r#"queries_total{end="exact"}"#)? == 0 {
-        assert_eq!(metric(&harness, "queries_running")?, 1);
+    loop {
+        // In this order, a query that ends between the two looks is seen by the second.
+        let running = metric(&harness, "queries_running")?;
+        if metric(&harness, r#"queries_total{end="exact"}"#)? > 0 {
+            break;
+        }
+        assert_eq!(running, 1);
         sleep(Duration::from_millis(100));
     }
     let updates: Vec<Update> = updates.collect::<Result<_>>()?;

@@ -12,8 +12,9 @@ use tokio::time::timeout;
 
 const FLAGS: &[&str] = &[
     // New queries wait while there is no leader.
-    "--heartbeat-interval=50",
     "--election-timeout=500",
+    // Heartbeats are most of what an idle member does, and etcd allows no fewer than five to a timeout.
+    "--heartbeat-interval=100",
     "--pre-vote",
     // The check refuses a change of members for 5 s after any of them connects. `rejoin` has a quorum.
     "--strict-reconfig-check=false",
@@ -55,6 +56,8 @@ impl Program {
         let mut etcd = Command::new(&self.path);
         // The certificate proves membership. Behind a proxy or NAT, the sender's address would not match it.
         etcd.args(FLAGS).arg(format!("--{prefix}peer-skip-client-san-verification"));
+        // Each coordinator sends one request at a time, so more threads only wake one another.
+        etcd.env("GOMAXPROCS", std::env::var_os("GOMAXPROCS").unwrap_or_else(|| "1".into()));
         etcd
     }
 }
