@@ -26,8 +26,11 @@ export const setToken = (token) => sessionStorage.setItem('token', token);
 export const token = () => sessionStorage.getItem('token');
 
 async function request(method, path, options) {
-  const headers = { authorization: `Bearer ${token()}` };
-  const reply = await fetch(`v1/${path}`, { method, headers, ...options });
+  // No sound token is changed by this, and a header cannot hold just any character.
+  const headers = { authorization: `Bearer ${`${token()}`.replace(/[^ -~]/g, '?')}` };
+  const reply = await fetch(`v1/${path}`, { method, headers, ...options }).catch((error) => {
+    throw error instanceof TypeError ? new Error('The coordinator cannot be reached.') : error;
+  });
   if (!reply.ok) throw new Refusal((await reply.json()).error);
   return reply;
 }
@@ -46,6 +49,8 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
 /**
  * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
  * `disconnected` set. Aborting `signal` cancels it. Given its `last` update, a query that has ended carries on.
+ *
+ * Each says in `judged` which groups were being asked about when its rows came.
  *
  * A change is never resumed. Closing its connection would leave open whether it was committed, so its cancel is a
  * request of its own, and its last update says which of the two came first.
@@ -81,7 +86,9 @@ export async function* updates(query, signal, last) {
         if (update.error) throw new Refusal(update.error);
         // While a coordinator replays, what has been shown is still the newest answer.
         const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
-        last = isReplay ? { ...last, state: update.state, unreachable: update.unreachable } : update;
+        last = isReplay
+          ? { ...last, state: update.state, unreachable: update.unreachable }
+          : { ...update, judged: { largest: query.largest, focus: query.focus } };
         [heardAt, patience] = [Date.now(), isReplay ? patience : SILENCE_MS];
         yield last;
         if (isFinal(update)) return;
@@ -115,7 +122,8 @@ async function* noticingSilence(promise, patience) {
 /** The updates and silences of one request. Each update stands alone, so of several only the last is parsed. */
 async function* attempt(query, signal, patience) {
   const ended = new AbortController();
-  const options = { body: JSON.stringify(query), signal: AbortSignal.any([signal, ended.signal]) };
+  const body = JSON.stringify({ ...query, largest: Number(query.largest) || query.largest });
+  const options = { body, signal: AbortSignal.any([signal, ended.signal]) };
   try {
     const asking = request('POST', 'query', options);
     const reply = query.resume ? yield* noticingSilence(asking, patience) : await asking;

@@ -18,6 +18,16 @@ function span(cell) {
   return Array(3).fill(cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
 }
 
+const tellApart = (keys, rows) => new Set(rows.map((row) => label(keys.map((at) => row[at])))).size === rows.length;
+
+/** With no estimates to mark the measures, the keys are the leading columns that tell rows apart, and a time or a name. */
+function keysAmong(candidates, { columns, rows }) {
+  const named = candidates.find((at) => isTime(columns[at])) ?? candidates.find((at) => !isNumeric(columns[at]));
+  const leading = (count) => candidates.filter((at, place) => place < count || at === named);
+  const choices = candidates.map((_, count) => leading(count)).filter((keys) => keys.length);
+  return choices.find((keys) => tellApart(keys, rows)) ?? candidates;
+}
+
 export class Chart {
   box = byId('chart-area');
 
@@ -30,16 +40,18 @@ export class Chart {
     const numbers = columns.flatMap((column, at) => (isNumeric(column) ? [at] : []));
     const measures = trail.measures.size
       ? [...trail.measures]
-      : numbers.filter((at) => at > 0 || !columns[1]);
+      : numbers.filter((at) => at > 0 || numbers.length === 1).reverse();
     const measure = measures.includes(trail.followedColumn()) ? trail.followedColumn() : measures[0];
-    const keys = columns.flatMap((_, at) => (measures.includes(at) ? [] : [at]));
     this.box.hidden = measure === undefined;
     if (this.box.hidden) return byId('chart-caption').replaceChildren('There are no numbers to chart.');
 
+    const rest = columns.flatMap((_, at) => (at === measure || trail.measures.has(at) ? [] : [at]));
+    const keys = trail.measures.size ? rest : keysAmong(rest, trail.last);
     const time = keys.find((at) => isTime(columns[at]));
     const others = keys.filter((at) => at !== time);
+    // A line has room for one row at each moment.
     const { kind, data, options, notes } =
-      time === undefined
+      time === undefined || !tellApart(keys, rows)
         ? this.bars(rows, keys, measure, state === 'exact')
         : lines(rows, time, others, measure);
     const unbounded = rows.filter((row) => isEstimate(row[measure]) && !isBounded(row[measure])).length;
@@ -152,6 +164,7 @@ function lines(rows, time, others, measure) {
     kind: `lines ${names.length}`,
     notes: [
       ...(others.length ? names.map(key) : []),
+      ...(dated.length < rows.length ? [`${count(rows.length - dated.length, 'row')} without a date, left out`] : []),
       ...(groups.size > names.length ? [`${names.length} of ${count(groups.size, 'line')}`] : []),
     ],
     data: [moments, ...parts],

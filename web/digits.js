@@ -2,7 +2,7 @@
 
 export const isEstimate = (cell) => cell !== null && typeof cell === 'object';
 export const isBounded = (cell) => isEstimate(cell) && cell.low !== null && cell.high !== null;
-export const isNumeric = (column) => /INT|DOUBLE|FLOAT|REAL|DECIMAL/.test(column.type);
+export const isNumeric = (column) => /INT(?!ERVAL)|DOUBLE|FLOAT|REAL|DECIMAL/.test(column.type);
 
 /** The power of ten of the last of so many significant digits. */
 const place = (value, digits) => (value ? Math.floor(Math.log10(Math.abs(value))) + 1 - digits : 0);
@@ -21,11 +21,14 @@ function atPlace(value, power) {
   });
 }
 
-/** A double that is known exactly, to the ten digits that exact answers agree on. */
+/**
+ * A double that is known exactly. One that was rounded or typed has all its digits. Any other has the ten that exact
+ * answers agree on, or its cents if those are finer.
+ */
 export function plain(value) {
-  if (isExtreme(value)) return Number(value.toPrecision(10)).toExponential();
-  const digits = Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 };
-  return value.toLocaleString('en-US', digits);
+  const digits = Number(value.toPrecision(14)) === value ? 14 : 10;
+  if (isExtreme(value)) return Number(value.toPrecision(digits)).toExponential();
+  return value.toLocaleString('en-US', { maximumSignificantDigits: Math.max(digits, place(value, 1) + 3) });
 }
 
 /** Pads numbers on the right, so that their decimal points line up. */
@@ -38,6 +41,11 @@ export function aligned(texts) {
   );
 }
 
+function outwards(end, width, round) {
+  const power = place(width, 2);
+  return atPlace(round(end / 10 ** power) * 10 ** power, power);
+}
+
 /** The value, and what follows it. */
 export function estimate({ value, low, high }) {
   if (value === null) return ['?', ''];
@@ -45,6 +53,9 @@ export function estimate({ value, low, high }) {
   if (high === null) return [`≥ ${plain(low)}`, ''];
   if (low === null) return [`≤ ${plain(high)}`, ''];
   if (low === high) return [plain(value), '± 0'];
+  // A MAX or a MIN lies at one end of its bounds, and the other end is only what the table's statistics allow.
+  if (value === low) return [`≥ ${plain(low)}`, `≤ ${outwards(high, high - low, Math.ceil)}`];
+  if (value === high) return [`≤ ${plain(high)}`, `≥ ${outwards(low, high - low, Math.floor)}`];
   const halfWidth = Math.max(high - value, value - low);
   const finest = value ? Math.min(place(value, 6), -2) : -Infinity;
   const power = Math.max(place(halfWidth, halfWidth / 10 ** place(halfWidth, 1) < 3 ? 2 : 1), finest);

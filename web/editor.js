@@ -5,6 +5,7 @@ import { basicSetup, closeCompletion, Compartment, EditorView, PostgreSQL, sql }
 
 export class Editor {
   language = new Compartment();
+  listeners = [];
 
   constructor() {
     this.view = new EditorView({
@@ -14,8 +15,19 @@ export class Editor {
         EditorView.lineWrapping,
         EditorView.contentAttributes.of({ 'aria-label': 'SQL' }),
         this.language.of([]),
+        EditorView.updateListener.of(({ docChanged, changes }) => {
+          if (!docChanged) return;
+          let isAllNew = true;
+          changes.iterGaps(() => (isAllNew = false));
+          this.listeners.forEach((listener) => listener(isAllNew));
+        }),
       ],
     });
+  }
+
+  /** The listener is told whether nothing is left of the text before. */
+  onChange(listener) {
+    this.listeners.push(listener);
   }
 
   get text() {
@@ -33,6 +45,12 @@ export class Editor {
   /** Whether there were completions on offer. */
   dismissCompletions() {
     return closeCompletion(this.view);
+  }
+
+  /** Whether Escape has something to close here. */
+  takesEscape() {
+    const { dom } = this.view;
+    return this.dismissCompletions() || (dom.contains(document.activeElement) && Boolean(dom.querySelector('.cm-panel')));
   }
 
   insert(text) {

@@ -8,7 +8,9 @@ const ROW_HEIGHT = 28;
 export const MAX_ROWS = 500_000;
 
 /** In characters. A column of long text must not push the numbers out of sight. */
-const [WIDEST, WIDEST_ALONE] = [32, 200];
+const [WIDEST, WIDEST_ALONE, WIDEST_OVER_ESTIMATES] = [32, 200, 16];
+
+const MOST_MEASURES_BESIDE_PLOT = 2;
 
 export class Grid {
   view = byId('grid');
@@ -36,17 +38,20 @@ export class Grid {
       first,
       Math.min(total, first + Math.ceil(this.view.clientHeight / ROW_HEIGHT) + 1),
     );
+    const isWide = trail.measures.size > MOST_MEASURES_BESIDE_PLOT;
+    const widest = columns.length > 1 ? WIDEST : WIDEST_ALONE;
     const layouts = columns.map((column, at) =>
       layout(
         column,
         shown.map((row) => row[at]),
         trail.measures.has(at),
-        columns.length > 1 ? WIDEST : WIDEST_ALONE,
+        isWide && trail.measures.has(at) ? WIDEST_OVER_ESTIMATES : widest,
       ),
     );
     const [followedRow, followedColumn] = [trail.followedRow(), trail.followedColumn()];
 
     this.view.style.setProperty('--columns', layouts.map(({ width }) => width).join(' '));
+    byId('results').classList.toggle('wide', isWide);
     this.view.ariaRowCount = total + 1;
     this.view.classList.toggle('exact', trail.last.state === 'exact');
     byId('found').textContent = trail.sought && `${count(rows.length, 'row')} found`;
@@ -141,7 +146,7 @@ function layout(column, cells, isMeasure, widest) {
       cells: cells.map((cell, at) =>
         element(
           'div',
-          { className: cell === null ? `${kind} null` : kind, title: written[at][0] },
+          { className: cell === null ? `${kind} null` : kind, title: visible(`${cell ?? 'NULL'}`) },
           written[at][0],
         ),
       ),
@@ -159,7 +164,7 @@ function layout(column, cells, isMeasure, widest) {
     cells: cells.map((cell, at) => {
       const thin = isEstimate(cell) && cell.low === null && cell.high === null;
       const parts = [
-        element('span', {}, written[at][0]),
+        element('span', isEstimate(cell) ? { className: 'estimated' } : { title: `${cell ?? 'NULL'}` }, written[at][0]),
         element('span', { className: 'spread' }, written[at][1]),
       ];
       return element(

@@ -5,6 +5,7 @@ import * as api from './api.js';
 import { Chart } from './chart.js';
 import { drawCluster, drawUnreachable } from './cluster.js';
 import { byId, visible } from './dom.js';
+import { draftOf, keepDraft } from './draft.js';
 import { Editor } from './editor.js';
 import { download } from './export.js';
 import { Grid } from './grid.js';
@@ -13,11 +14,14 @@ import { Plot } from './plot.js';
 import { Saved } from './saved.js';
 import { askToSignIn, expireLink, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar } from './sidebar.js';
+import { chooseTarget } from './target.js';
 import { Trail } from './trail.js';
 import { announce, drawVerdict } from './verdict.js';
 
 /** A live coordinator gives the status in about a second, even if no other node answers. */
 const STATUS_MS = 4000;
+/** And a first line within this. */
+const FIRST_LINE_MS = 2000;
 
 const editor = new Editor();
 const grid = new Grid(redraw);
@@ -42,6 +46,7 @@ function redraw() {
     byId('focus').disabled = !(isInexact && trail.followedGroup());
     byId('carry-on').hidden = !isInexact || Boolean(running) || api.mayBeChange(query.sql, trail.last);
     byId('run').disabled = isChanging();
+    drawSource(hasTable);
     byId('seek').hidden = !missing;
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
     const asChart = byId('as-chart').checked;
@@ -52,8 +57,17 @@ function redraw() {
   });
 }
 
+/** Rows must not pass for those of the SQL that has since been typed above them. */
+function drawSource(hasTable) {
+  byId('source').hidden = !hasTable || editor.text.trim() === query.sql.trim();
+  if (byId('source').hidden) return;
+  byId('source-time').textContent = trail.began.toLocaleTimeString();
+  byId('source-sql').textContent = query.sql.trim();
+}
+
 function run() {
-  const sql = editor.text.trim();
+  // An error's line and column count from the start of the editor.
+  const sql = editor.text.trimEnd();
   if (!sql || isChanging()) return;
   editor.dismissCompletions();
   query = {
@@ -64,7 +78,7 @@ function run() {
     max_step: byId('slowly').checked ? 0.01 : undefined,
   };
   trail = new Trail();
-  if (user) remember(user.name, sql);
+  if (user) remember(user.name, sql.trim());
   announce('thin', 'Starting', '');
   follow();
 }
@@ -75,6 +89,9 @@ async function follow() {
   const mine = (running = new AbortController());
   const began = performance.now() - (trail.moments.at(-1)?.ms ?? 0);
   const wasEnded = trail.last?.state;
+  trail.trouble = null;
+  const isUnanswered = () => running === mine && trail && !trail.last;
+  setTimeout(() => isUnanswered() && announce('waiting', 'Starting', 'the coordinator has yet to answer'), FIRST_LINE_MS);
   byId('cancel').disabled = false;
   redraw();
   try {
@@ -89,7 +106,8 @@ async function follow() {
     const cancelled = mine.signal.aborted && error.name === 'AbortError';
     // What was shown still stands if the query merely could not be carried on.
     if (running === mine && wasEnded && !cancelled) {
-      trail.last = { ...trail.last, state: wasEnded, notice: `It could not carry on: ${error.message}` };
+      trail.last = { ...trail.last, state: wasEnded };
+      trail.trouble = `It could not carry on: ${error.message}`;
     } else if (running === mine) showEnd(error, cancelled);
   }
   if (running !== mine) return;
@@ -107,21 +125,27 @@ function cancel() {
 /** To the chosen error if the chosen groups may not be there yet, and otherwise to exact. */
 function carryOn() {
   const [until, error] = [Number(byId('until').value), trail.last.relative_error ?? Infinity];
-  const largest = byId('largest').value;
-  query.until = until && (until < error || largest !== query.largest) ? until : undefined;
-  query.largest = largest;
+  const [largest, { judged }] = [byId('largest').value, trail.last];
+  const isThere = until >= error && largest === judged.largest && !judged.focus;
+  Object.assign(query, { until: until && !isThere ? until : undefined, largest, focus: undefined });
   follow();
 }
 
 /** The query keeps its focus if it has to be resumed. One that has ended carries on. */
 async function focus(group) {
+  const [asked, earlier] = [query, query.focus];
   query.focus = group;
   if (!running) {
     query.until = Number(byId('until').value) || undefined;
     return follow();
   }
-  const done = api.focus(trail.last.query_id, query.focus);
-  toast(await done.then(() => `Reading first for ${query.focus.values}.`).catch(({ message }) => message));
+  try {
+    await api.focus(trail.last.query_id, group);
+    toast(`Reading first for ${group.values}.`);
+  } catch ({ message, transient }) {
+    if (transient === false) asked.focus = earlier;
+    toast(message);
+  }
 }
 
 function showEnd(error, cancelled) {
@@ -129,7 +153,8 @@ function showEnd(error, cancelled) {
     trail.last = { ...trail.last, state: 'cancelled' };
   } else if (trail.last?.rows.length && (error.transient !== false || trail.last.disconnected)) {
     // An outage casts no doubt on the last estimate, as an error in the query would.
-    trail.last = { ...trail.last, state: 'interrupted', notice: error.message };
+    trail.last = { ...trail.last, state: 'interrupted' };
+    trail.trouble = error.message;
   } else {
     trail = null;
     const word = error instanceof api.UnknownOutcome ? 'Outcome unknown' : 'Failed';
@@ -144,11 +169,13 @@ async function refresh() {
     const me = await api.me();
     // The editor and the result are the last user's.
     if (user && user.name !== me.name) return location.reload();
+    const draft = user ? null : draftOf(me.name);
     user = me;
+    if (draft !== null) editor.text = draft;
     byId('me').textContent = visible(me.name);
     const drawTables = ({ tables }) => {
-      editor.learn(tables);
-      drawSidebar(tables, editor, me.name);
+      editor.learn([...tables, ...me.views.map((name) => ({ name, columns: [] }))]);
+      drawSidebar(tables, me.views, editor, me.name);
     };
     await Promise.all([api.status().then(drawTables), saved.draw(me)]);
   } catch (error) {
@@ -201,11 +228,14 @@ function openLink() {
   expireLink();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('sql')) editor.text = link.get('sql');
-  byId('until').value = link.get('until') ?? '';
-  byId('largest').value = link.get('largest') ?? '20';
+  chooseTarget(link.get('until'), link.get('largest'));
   refresh();
 }
 
+editor.onChange(() => {
+  if (user) keepDraft(user.name, editor.text);
+  drawSource(!byId('results').hidden && Boolean(trail));
+});
 byId('run').onclick = run;
 byId('cancel').onclick = cancel;
 byId('export').onclick = () => download(trail.last);
@@ -222,7 +252,7 @@ addEventListener(
   'keydown',
   (event) => {
     if (document.querySelector('dialog[open]') || byId('query-page').hidden) return;
-    if (event.key === 'Escape' && event.target !== byId('find') && !editor.dismissCompletions()) cancel();
+    if (event.key === 'Escape' && event.target !== byId('find') && !editor.takesEscape()) cancel();
     if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
       event.preventDefault();
       event.stopPropagation();

@@ -1,6 +1,6 @@
 // One cell's bounds closing over time. Once the answer is exact, a line shows where it lay all along.
 
-import { isBounded, isEstimate } from './digits.js';
+import { isBounded, isEstimate, plain } from './digits.js';
 import { byId, visible } from './dom.js';
 import { uPlot } from './vendor/libraries.js';
 
@@ -12,6 +12,7 @@ export const axis = () => ({
 });
 export const valueAxis = () => ({
   ...axis(),
+  values: (_, ticks) => ticks.map(plain),
   size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((label) => label.length)),
 });
 

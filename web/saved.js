@@ -2,6 +2,7 @@
 
 import * as api from './api.js';
 import { byId, element, visible } from './dom.js';
+import { chooseTarget } from './target.js';
 
 const audience = (team) => (team === 'public' ? 'everybody' : team);
 
@@ -13,7 +14,7 @@ function isConfirmed(id) {
 }
 
 export class Saved {
-  /** The one that was last opened, which saving offers to replace. */
+  /** The one that the editor's text was made from, which saving offers to replace. */
   opened = null;
   /** Unless the user says who sees it, a query that is replaced stays shared as it was. */
   hasChosenTeam = false;
@@ -22,6 +23,8 @@ export class Saved {
     Object.assign(this, { editor, toast });
     byId('save').onclick = () => this.ask();
     byId('team').onchange = () => (this.hasChosenTeam = true);
+    byId('query-name').oninput = () => this.offerTeam();
+    editor.onChange((isAllNew) => isAllNew && (this.opened = null));
   }
 
   async draw(me) {
@@ -35,9 +38,14 @@ export class Saved {
     const isMine = query.owner === this.me.name;
     const whose = isMine ? (audience(query.team) ?? '') : query.owner;
     const open = () => {
-      [this.editor.text, byId('until').value, this.opened] = [query.sql, query.until ?? '', query];
+      [this.editor.text, this.opened] = [query.sql, query];
+      chooseTarget(query.until, byId('largest').value);
     };
-    const remove = () => this.attempt(api.unsave(query.name), `Deleted ${query.name}.`);
+    const remove = async () => {
+      const sharing = query.team ? ` It is seen by ${audience(query.team)}.` : '';
+      byId('deleting-question').textContent = visible(`Delete your query ${query.name}?${sharing}`);
+      if (await isConfirmed('deleting')) await this.attempt(api.unsave(query.name), `Deleted ${query.name}.`);
+    };
     return element(
       'div',
       {},
@@ -53,7 +61,15 @@ export class Saved {
     );
   }
 
+  /** A team goes with the name of the query that was shared with it, and never with a new one. */
+  offerTeam() {
+    if (this.hasChosenTeam) return;
+    const isOpened = this.opened?.owner === this.me.name && this.opened.name === byId('query-name').value.trim();
+    byId('team').value = (isOpened && this.opened.team) || '';
+  }
+
   async ask() {
+    if (!this.editor.text.trim()) return this.toast('There is no query to save.');
     const teams = [
       ['', 'Only me'],
       ...this.me.groups.map((group) => [group, group]),
@@ -61,8 +77,8 @@ export class Saved {
     ];
     byId('team').replaceChildren(...teams.map(([value, text]) => element('option', { value }, text)));
     const own = this.opened?.owner === this.me.name ? this.opened : {};
-    [byId('query-name').value, byId('team').value] = [own.name ?? '', own.team ?? ''];
-    this.hasChosenTeam = false;
+    [byId('query-name').value, this.hasChosenTeam] = [own.name ?? '', false];
+    this.offerTeam();
     if (await isConfirmed('saving')) await this.save().catch(({ message }) => this.toast(message));
   }
 
@@ -81,7 +97,7 @@ export class Saved {
       if (!(await isConfirmed('replacing'))) return;
     }
     this.opened = { ...query, name, owner: this.me.name };
-    return this.attempt(api.save(name, query), `Saved as ${name}.`);
+    return this.attempt(api.save(name, { ...query, replace: Boolean(old) }), `Saved as ${name}.`);
   }
 
   async attempt(change, success) {

@@ -2,6 +2,7 @@
 
 import * as api from './api.js';
 import { byId } from './dom.js';
+import { forgetDraft } from './draft.js';
 import { forgetHistory } from './history.js';
 
 /** Why the provider's sign-in failed, until it has been shown. */
@@ -22,13 +23,15 @@ export function wireSession(onSignIn) {
   byId('sign-out').onclick = () => {
     api.setToken('');
     forgetHistory();
+    forgetDraft();
     sessionStorage.setItem('signOuts', signOuts() + 1);
     // A link that was copied has left its SQL in the address.
     history.replaceState(null, '', location.pathname);
     location.reload();
   };
   byId('sign-in').onclose = () => {
-    api.setToken(byId('token').value.trim());
+    // A mail or a chat adds quotes and invisible characters, which no token has.
+    api.setToken(byId('token').value.replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, ''));
     sessionStorage.removeItem('link');
     onSignIn();
   };

@@ -6,7 +6,7 @@ import { historyOf } from './history.js';
 
 const quoted = (name) => (/^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
 
-export function drawSidebar(tables, editor, user) {
+export function drawSidebar(tables, views, editor, user) {
   const offer = ([label, sql]) =>
     element(
       'button',
@@ -35,8 +35,11 @@ export function drawSidebar(tables, editor, user) {
         ),
       ),
     ),
+    ...views.map((name) =>
+      element('button', { onclick: () => editor.insert(quoted(name)) }, element('small', {}, 'view'), name),
+    ),
   );
-  if (!tables.length) byId('tables').append('None yet. Add one with ballpark load.');
+  if (!tables.length && !views.length) byId('tables').append('None yet. Add one with ballpark load.');
   byId('examples').replaceChildren(...examples(tables).map(offer));
   byId('history').replaceChildren(...historyOf(user).map((sql) => offer([sql, sql])));
 }

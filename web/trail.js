@@ -13,6 +13,9 @@ export class Trail {
   /** The cell that the plot follows: a row's key and a column. */
   followed = null;
   last = null;
+  began = new Date();
+  /** Why it last broke off, or could not carry on. */
+  trouble = null;
   sought = '';
   order = null;
   /** What has been worked out from the last three: the rows to show, and which is followed. */
@@ -81,7 +84,7 @@ export class Trail {
   missingGroup() {
     const column = this.sought && this.last.state !== 'exact' && this.groupColumn();
     if (!column || this.last.rows.some((row) => `${row[column.at]}` === this.sought)) return null;
-    if (isNumeric(this.last.columns[column.at]) && Number.isNaN(Number(this.sought))) return null;
+    if (!isWholeValue(this.sought, this.last.columns[column.at])) return null;
     return { column: column.name, values: [this.sought] };
   }
 
@@ -104,12 +107,25 @@ export class Trail {
   }
 }
 
+/** A part of a value finds rows, but names no group. */
+function isWholeValue(text, column) {
+  if (/DATE|TIMESTAMP/.test(column.type)) return /^\d{4}-\d\d-\d\d/.test(text) && !Number.isNaN(Date.parse(text));
+  if (column.type === 'BOOLEAN') return ['true', 'false'].includes(text);
+  return !isNumeric(column) || !Number.isNaN(Number(text));
+}
+
+/** Decimals and large integers come as texts, with more digits than a double has. A column's have equally many places. */
+function comparable(value, column) {
+  if (!isNumeric(column) || typeof value === 'number') return value;
+  if (/^-?\d+(\.\d+)?$/.test(value)) return BigInt(value.replace('.', ''));
+  return Number.isNaN(Number(value)) ? Infinity : Number(value);
+}
+
 /** NULLs go last, either way. */
 function sorted(rows, columns, { column, direction }) {
-  const comparable = isNumeric(columns[column]) ? Number : (value) => value;
   const keyed = rows.map((row) => {
     const value = isEstimate(row[column]) ? row[column].value : row[column];
-    return { row, key: value === null ? null : comparable(value) };
+    return { row, key: value === null ? null : comparable(value, columns[column]) };
   });
   const compare = ({ key: a }, { key: b }) =>
     a === null || b === null ? (a === null) - (b === null) : direction * ((a > b) - (a < b));

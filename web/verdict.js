@@ -1,7 +1,7 @@
 // The line above the result, which says how far it can be trusted, and the progress of each input.
 
 import { mayBeChange } from './api.js';
-import { count, percent, seconds } from './digits.js';
+import { count, isBounded, isEstimate, percent, seconds } from './digits.js';
 import { byId, element, visible } from './dom.js';
 import { MAX_ROWS } from './grid.js';
 import { msToExact } from './pace.js';
@@ -26,13 +26,23 @@ export function drawVerdict(trail, query) {
     look,
     word,
     [`after ${seconds(trail.moments.at(-1).ms)}`, ...details].filter(Boolean).join(' · '),
-    update.notice,
+    trail.trouble ?? update.notice,
     update.inputs,
   );
 }
 
-function judge(update, msToExact, { sql, focus, largest }) {
-  const { state, rows, groups, unreachable, relative_error: error } = update;
+/** An update may have been on its way when the focus changed, so this goes by the rows themselves. */
+function errorOf({ column, values }, { columns, rows }) {
+  const at = columns.findIndex(({ name }) => name === column);
+  const cells = rows.filter((row) => values.includes(`${row[at]}`)).flatMap((row) => row.filter(isEstimate));
+  const relative = ({ value, low, high }) => (low === high ? 0 : (high - low) / 2 / Math.abs(value));
+  const worst = cells.reduce((worst, cell) => Math.max(worst, isBounded(cell) ? relative(cell) : Infinity), -Infinity);
+  return Number.isFinite(worst) ? worst : null;
+}
+
+function judge(update, msToExact, { sql }) {
+  const [{ state, rows, groups, unreachable }, { focus, largest }] = [update, update.judged];
+  const error = focus ? errorOf(focus, update) : update.relative_error;
   const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
   const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : bySize;
   const bounds =

@@ -266,4 +266,5 @@ def test_queries_are_saved_for_oneself_or_a_team(page, cluster):
     expect(page.get_by_label("Stop at")).to_have_value("0.02")
     become("ada")
     page.get_by_label("Delete ours").click()
+    page.get_by_text("Delete it").click()
     expect(saved).not_to_contain_text("ours")

@@ -125,6 +125,8 @@ def test_a_double_click_deletes_one_saved_query(analyst):
         save(page, name, "SELECT 1")
         expect(saved).to_contain_text(name)
     page.get_by_label("Delete first").click()
+    page.keyboard.press("Shift+Tab")
+    page.keyboard.press("Enter")
     expect(saved).not_to_contain_text("first")
     second_click(page)
     save(page, "third", "SELECT 1")

@@ -1,0 +1,149 @@
+"""What the console shows is so, and it neither loses nor shares work unasked."""
+
+import re
+
+from conftest import BY_REGION
+from playwright.sync_api import expect
+from test_console import expect_state, run
+from test_console_safety import analyst, save, sign_in  # noqa: F401
+
+
+def stop_early(page, sql=BY_REGION):
+    page.get_by_label("Stop at").select_option("0.05")
+    page.get_by_label("Small steps").check()
+    run(page, sql)
+    expect_state(page, "Estimate")
+
+
+def call(page, module, function, argument):
+    return page.evaluate(f"async (it) => (await import('./{module}.js')).{function}(it)", argument)
+
+
+def test_a_chart_of_stored_totals_has_a_line_for_each_key(page):
+    keys = "DATE '2026-01-01' + (id // 3)::INT AS day, id % 3 AS lane"
+    run(page, f"SELECT {keys}, amount, 'x' AS kind FROM sales WHERE id < 12")
+    expect_state(page, "Exact")
+    page.get_by_label("Chart", exact=True).check()
+    expect(page.locator("#chart-caption")).to_have_text("amount by day, lane012")
+
+
+def test_rows_keep_the_claim_that_came_with_them(page):
+    stop_early(page)
+    page.get_by_label("Groups that must be that close").select_option("all")
+    page.route("**/v1/query", lambda route: route.abort())
+    page.get_by_text("Carry on").click()
+    expect(page.locator("#notice")).to_contain_text("The coordinator cannot be reached")
+    expect(page.locator("#detail")).to_contain_text("largest groups within")
+    page.unroute("**/v1/query")
+    page.get_by_label("Stop at").select_option("")
+    page.get_by_role("button", name="Carry on").click()
+    expect_state(page, "Exact")
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+def test_carrying_on_ends_a_focus(page):
+    stop_early(page)
+    page.route("**/v1/query", lambda route: route.abort())
+    page.get_by_text("Focus on this row").click()
+    expect(page.locator("#notice")).to_contain_text("could not carry on")
+    with page.expect_request("**/v1/query") as request:
+        page.get_by_role("button", name="Carry on").click()
+    assert "focus" not in request.value.post_data_json
+
+
+def test_digits_are_not_dropped_and_a_maximum_is_a_least_value(page):
+    assert call(page, "digits", "plain", 730264087.86) == "730,264,087.86"
+    assert call(page, "digits", "plain", 1 / 3) == "0.3333333333"
+    most = {"value": 12593.12, "low": 12593.12, "high": 1250000}
+    assert call(page, "digits", "estimate", most) == ["≥ 12,593.12", "≤ 1,300,000"]
+    assert call(page, "plot", "valueAxis().values.bind(null, null)", [0.0001, 0.0002]) == ["0.0001", "0.0002"]
+
+
+def test_the_bounds_of_a_third_estimate_are_in_view(page):
+    sums = ", ".join(f"SUM(amount * {factor})" for factor in (1000, 2000, 3000))
+    stop_early(page, f"SELECT region, {sums} FROM sales GROUP BY 1")
+    expect(page.locator(".spread").nth(2)).to_be_in_viewport(ratio=0.9)
+
+
+def test_rows_say_so_when_they_are_not_of_the_sql_above_them(page):
+    run(page, "SELECT 1 AS first")
+    expect_state(page, "Exact")
+    expect(page.locator("#source")).to_be_hidden()
+    page.get_by_label("SQL").fill("SELECT 2")
+    expect(page.locator("#source")).to_be_visible()
+    expect(page.locator("#source-sql")).to_have_text("SELECT 1 AS first")
+
+
+def test_large_integers_are_sorted_by_all_their_digits(page):
+    run(page, "SELECT 4000000000000000000 + n AS n FROM (VALUES (10), (50), (20), (40)) v(n)")
+    expect_state(page, "Exact")
+    page.get_by_role("columnheader").click()
+    expect(page.get_by_role("gridcell")).to_have_text([re.compile(f"0{n}$") for n in (50, 40, 20, 10)])
+
+
+def test_a_saved_query_is_neither_deleted_nor_shared_unasked(analyst, table):  # noqa: F811
+    page, saved = analyst, analyst.locator("#saved")
+    save(page, "ours", "SELECT 1", f"{table}-team")
+    page.get_by_label("Delete ours").click()
+    page.get_by_text("Keep it").click()
+    save(page, "private", "SELECT 2")
+    expect(saved).to_have_text(f"{table}-teamours\xd7private\xd7")
+
+
+def test_a_query_that_another_tab_has_just_saved_is_not_replaced(analyst):  # noqa: F811
+    save(analyst, "margin", "SELECT 1")
+    expect(analyst.locator("#saved")).to_contain_text("margin")
+    analyst.route("**/v1/saved", lambda route: route.fulfill(json=[]))
+    with analyst.expect_response("**/v1/saved/margin") as reply:
+        save(analyst, "margin", "SELECT 2")
+    assert "you have a query called margin" in reply.value.text()
+
+
+def test_a_reload_keeps_what_was_typed_last(page):
+    page.get_by_label("SQL").fill("SELECT 'linked'")
+    page.get_by_text("Copy link").click()
+    page.get_by_label("SQL").fill("SELECT 'newer'")
+    expect(page.get_by_label("SQL")).to_have_text("SELECT 'newer'")
+    page.reload()
+    expect(page.get_by_label("SQL")).to_have_text("SELECT 'newer'")
+
+
+def test_escape_closes_the_search_and_cancels_nothing(page, cluster):
+    with cluster.paused("worker"):
+        run(page, BY_REGION)
+        expect_state(page, "Waiting for a machine")
+        page.keyboard.press("Control+f")
+        expect(page.locator(".cm-search")).to_be_visible()
+        page.keyboard.press("Escape")
+        expect(page.locator(".cm-search")).to_be_hidden()
+    expect_state(page, "Exact")
+
+
+def test_a_part_of_a_date_is_not_offered_as_a_group(page):
+    stop_early(page, "SELECT DATE '2026-01-01' + shop % 3 AS day, AVG(amount) FROM sales GROUP BY 1")
+    page.get_by_label("Find a row").fill("2025-03-01")
+    expect(page.locator("#seek")).to_be_visible()
+    page.get_by_label("Find a row").fill("2025-03")
+    expect(page.locator("#seek")).to_be_hidden()
+
+
+def test_a_token_may_be_pasted_with_quotes_and_views_are_listed(page, cluster, table):
+    cluster.sql(f"CREATE VIEW {table} AS SELECT 1")
+    page.get_by_text("Sign out").click()
+    page.get_by_label("Your token").fill(f"\u201c{cluster.tokens['reader']}\u200b\u201d")
+    page.keyboard.press("Enter")
+    expect(page.locator("#tables")).to_contain_text(table)
+
+
+def test_a_coordinator_that_gives_no_first_line_is_named(page, cluster):
+    with cluster.paused("coordinator"):
+        run(page, "SELECT 1")
+        expect(page.locator("#detail")).to_contain_text("has yet to answer")
+    expect_state(page, "Exact")
+
+
+def test_a_link_may_have_any_target_and_an_error_counts_the_editors_lines(page, cluster):
+    page.goto(f"{cluster.urls[0]}/#sql=%0A%0ASELECT+nope+FROM+sales&until=0.03&largest=50")
+    expect(page.get_by_label("Stop at")).to_have_value("0.03")
+    page.get_by_role("button", name="Run").click()
+    expect(page.locator("#notice")).to_contain_text("line 3")
