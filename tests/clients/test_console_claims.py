@@ -60,7 +60,7 @@ def test_digits_are_not_dropped_and_a_maximum_is_a_least_value(page):
 
 
 def test_the_bounds_of_a_third_estimate_are_in_view(page):
-    sums = ", ".join(f"SUM(amount * {factor})" for factor in (1000, 2000, 3000))
+    sums = ", ".join(f"SUM(amount / {by}) AS part_{by}" for by in (10, 20, 30))
     stop_early(page, f"SELECT region, {sums} FROM sales GROUP BY 1")
     expect(page.locator(".spread").nth(2)).to_be_in_viewport(ratio=0.9)
 

@@ -62,4 +62,4 @@ pub use signature::Signer;
 pub use snapshot::{Reckoning, Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
 pub use view::{Origin, View};
-pub use viewer::{Viewer, Viewpoint};
+pub use viewer::{Issuer, Viewer, Viewpoint};

@@ -17,7 +17,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     match change {
         Change::Found { .. } if now.version > 0 => Err(Error::user("founded", "the cluster already exists")),
         Change::CreateView { name, view, or_replace: true } if let Some(old) = now.views.get(name) => {
-            old.require_changeable(name, view.author())
+            old.require_changeable(name, view.author().filter(|_| !view.is_restored()))
         }
         Change::Together(parts) => {
             let mut so_far = history.clone();

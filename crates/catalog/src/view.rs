@@ -15,7 +15,7 @@ use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Change, PUBLIC, Snapshot, USER};
+use crate::{Change, Issuer, PUBLIC, Snapshot, USER};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
 const MEANING: &str = "-- meaning ";
@@ -43,6 +43,15 @@ pub struct Origin {
     pub is_inferred: bool,
     /// The names by which a grant reaches its author, besides PUBLIC: their own, and those of their groups.
     grantees: BTreeSet<String>,
+    /// Those of them that the provider left out when the author last signed in.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lapsed: BTreeSet<String>,
+    /// `None` for an admin's view, and for one that was stored without it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    issuer: Option<Issuer>,
+    /// Whether an admin's restore made it, for an author whom this cluster may have yet to hear of.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_restored: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -73,7 +82,13 @@ impl View {
             Some(name) => Author::pinned(name, names, snapshot),
             None => Author::Admin,
         };
-        let origin = Some(Origin { grantees: snapshot.viewers_grantees(), ..Origin::default() });
+        let limited = snapshot.viewer().filter(|viewer| viewer.limited_name().is_some());
+        let origin = limited.map(|it| Origin {
+            grantees: it.grantees(),
+            issuer: Some(it.issuer()),
+            ..Origin::default()
+        });
+        let origin = Some(origin.unwrap_or_default());
         Self { sql, meaning: None, origin, author, names: OnceLock::new() }
     }
 
@@ -87,7 +102,12 @@ impl View {
             let tables = self.mentioned(snapshot).filter_map(|name| snapshot.tables.get(name));
             let columns = tables
                 .map(|it| (it.name.clone(), it.schema.fields().iter().map(|it| it.name().clone()).collect()));
-            Origin { columns: columns.collect(), is_inferred: true, grantees: self.grantees() }
+            Origin {
+                columns: columns.collect(),
+                is_inferred: true,
+                grantees: self.grantees(),
+                ..Origin::default()
+            }
         })
     }
 
@@ -107,28 +127,51 @@ impl View {
         snapshot.tables.keys().chain(snapshot.views.keys()).filter(move |name| sql.contains(&plain(name)))
     }
 
-    /// Unless it is a loader's, it becomes nobody's, and lends only what its names now stand for.
-    pub fn disowned(self, snapshot: &Snapshot) -> Self {
-        self.pinned_to(|_| true, snapshot)
+    /// Unless it is a loader's, it goes to the author whom its origin names, or else to nobody. It lends only what its names now
+    /// stand for.
+    pub fn given_back(mut self, snapshot: &Snapshot) -> Self {
+        let author = self.lender().unwrap_or_default().to_owned();
+        if let Some(origin) =
+            self.origin.as_mut().filter(|_| self.author == Author::Admin && !author.is_empty())
+        {
+            origin.is_restored = true;
+        }
+        self.pinned_to(&author, |_| true, snapshot)
     }
 
-    /// The same, of only what everybody may read.
+    /// Unless it is a loader's, it becomes nobody's, and lends only what everybody may now read.
     pub fn distrusted(self, snapshot: &Snapshot) -> Self {
-        self.pinned_to(|name| snapshot.latest_access().readers_of(name).contains(PUBLIC), snapshot)
+        self.pinned_to("", |name| snapshot.latest_access().readers_of(name).contains(PUBLIC), snapshot)
     }
 
-    fn pinned_to(self, may_lend: impl Fn(&str) -> bool, snapshot: &Snapshot) -> Self {
+    fn pinned_to(self, author: &str, may_lend: impl Fn(&str) -> bool, snapshot: &Snapshot) -> Self {
         if self.author().is_some() {
             return self;
         }
         let names = self.mentioned(snapshot).filter(|name| may_lend(name)).cloned();
-        Self { author: Author::pinned("", names, snapshot), ..self }
+        Self { author: Author::pinned(author, names, snapshot), ..self }
     }
 
     /// `None` unless a loader is known to have made it.
     pub fn author(&self) -> Option<&str> {
         let Author::Pinned(Pins { name, .. }) = &self.author else { return None };
         Some(name.as_str()).filter(|name| !name.is_empty())
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_restored)
+    }
+
+    pub fn issuer(&self) -> Option<Issuer> {
+        self.origin.as_ref()?.issuer
+    }
+
+    /// The view as it is to be stored, if its author `is` other grantees than it has recorded.
+    pub fn renewed(&self, is: impl Fn(&str) -> bool) -> Option<Self> {
+        let origin = self.origin.as_ref()?;
+        let lapsed: BTreeSet<_> = origin.grantees.iter().filter(|grantee| !is(grantee)).cloned().collect();
+        (lapsed != origin.lapsed)
+            .then(|| Self { origin: Some(Origin { lapsed, ..origin.clone() }), ..self.clone() })
     }
 
     pub fn is_an_admins(&self) -> bool {
@@ -147,7 +190,24 @@ impl View {
         let is_authors_own = author_of_that.is_some() && author_of_that == self.author();
         let readers = snapshot.latest_access().readers_of(name);
         read.get(name).is_some_and(|then| is_authors_own || identity(name, snapshot) == Some(*then))
-            && (readers.contains(PUBLIC) || !readers.is_disjoint(&self.grantees()))
+            && (readers.contains(PUBLIC)
+                || readers.intersection(&self.grantees()).any(|it| self.still_reaches_author(it, snapshot)))
+    }
+
+    fn still_reaches_author(&self, grantee: &str, snapshot: &Snapshot) -> bool {
+        let asked = snapshot.viewer().zip(self.lender());
+        !self.origin.as_ref().is_some_and(|origin| origin.lapsed.contains(grantee))
+            && asked.is_none_or(|(viewer, author)| {
+                let is_by_name = grantee.strip_prefix(USER).unwrap_or(grantee) == author;
+                viewer
+                    .still_reaches(grantee, author, self.issuer())
+                    .unwrap_or(is_by_name || self.is_restored())
+            })
+    }
+
+    /// The user by whose grants it lends. A view that is nobody's has one if it was restored from a loader's.
+    pub fn lender(&self) -> Option<&str> {
+        self.author().or_else(|| self.origin.as_ref()?.grantees.iter().find_map(|it| it.strip_prefix(USER)))
     }
 
     /// `who` is `None` for an admin.

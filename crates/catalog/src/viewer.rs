@@ -6,8 +6,17 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
 
-use crate::{Access, PUBLIC, Snapshot};
+use crate::{Access, PUBLIC, QUERY_HISTORY, Snapshot, USER};
+
+/// Who says which groups a user is in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Issuer {
+    #[default]
+    TokensFile,
+    Provider,
+}
 
 /// Somebody to whom grants apply.
 pub trait Viewer: Debug + Send + Sync {
@@ -15,6 +24,9 @@ pub trait Viewer: Debug + Send + Sync {
     fn limited_name(&self) -> Option<&str>;
     /// The names by which a grant reaches them, besides PUBLIC.
     fn grantees(&self) -> BTreeSet<String>;
+    fn issuer(&self) -> Issuer;
+    /// Whether a name by which a grant once reached another user does so yet. `None` if that user has no token.
+    fn still_reaches(&self, grantee: &str, user: &str, issuer: Option<Issuer>) -> Option<bool>;
     fn require_read(&self, access: &Access, relation: &str) -> Result<()>;
     fn require_write(&self, access: &Access, relation: &str) -> Result<()>;
 }
@@ -41,10 +53,8 @@ impl Snapshot {
         self.viewpoint.as_ref()?.viewer.limited_name()
     }
 
-    /// None for an admin, who needs no grant.
-    pub(crate) fn viewers_grantees(&self) -> BTreeSet<String> {
-        let limited = self.viewpoint.as_ref().filter(|it| it.viewer.limited_name().is_some());
-        limited.map(|it| it.viewer.grantees()).unwrap_or_default()
+    pub(crate) fn viewer(&self) -> Option<&dyn Viewer> {
+        Some(self.viewpoint.as_ref()?.viewer.as_ref())
     }
 
     pub fn may_read(&self, name: &str) -> bool {
@@ -67,11 +77,22 @@ impl Snapshot {
         let is_anothers = |name: &String| {
             self.tables.get(name).zip(latest.tables.get(name)).is_some_and(|(then, now)| then.id == now.id)
         };
-        let mut names = latest.access.readers.keys().filter(|name| !is_anothers(name));
+        let mut names =
+            latest.access.readers.keys().filter(|name| *name != QUERY_HISTORY && !is_anothers(name));
         if names.any(|name| viewer.require_read(&latest.access, name).is_err()) {
             return Err(Error::user("forbidden", format!("{name} has been dropped; send the query afresh")));
         }
         Ok(())
+    }
+
+    /// Whether somebody besides the viewer may read `copy`, and by its grants not `source`.
+    pub fn has_other_readers(&self, copy: &str, source: &str) -> bool {
+        let [of_copy, of_source] = [copy, source].map(|name| self.latest_access().readers_of(name));
+        let is_viewer = |grantee: &str| {
+            self.limited_viewer() == Some(grantee.strip_prefix(USER).unwrap_or(grantee))
+                && self.viewer().is_some_and(|viewer| viewer.grantees().contains(grantee))
+        };
+        !of_source.contains(PUBLIC) && of_copy.difference(of_source).any(|grantee| !is_viewer(grantee))
     }
 
     /// Of a table or view that a statement creates, changes or drops.

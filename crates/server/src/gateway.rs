@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{QUERY_HISTORY, Setting};
-use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Role, Rows, Update};
+use ballpark_cluster::{
+    Caller, Coordinator, Directory, LoadRequest, Loaded, QueryRequest, Role, Rows, Update,
+};
 use ballpark_error::{Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -74,9 +76,12 @@ impl Gateway {
     }
 
     fn caller(&self, token: &str) -> Result<Caller> {
-        let Some(oidc) = &self.oidc else { return self.tokens.authenticate(token) };
-        let mut caller = oidc.session(token).map_or_else(|| self.tokens.authenticate(token), Ok)?;
-        caller.needs_prefix |= oidc.has_group(&caller.name) && !caller.name.contains('@');
+        let users = self.tokens.users()?;
+        let session = self.oidc.as_ref().and_then(|oidc| Some(oidc.apart_from(&users, oidc.session(token)?)));
+        let mut caller = session.unwrap_or_else(|| self.tokens.authenticate(token))?;
+        caller.needs_prefix |=
+            self.oidc.as_ref().is_some_and(|oidc| oidc.has_group(&caller.name)) && !caller.name.contains('@');
+        caller.directory = Some(Directory { users, has_provider: self.oidc.is_some() });
         Ok(caller)
     }
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballpark_catalog::Access;
-use ballpark_cluster::{Caller, Role};
+use ballpark_catalog::{Access, Issuer};
+use ballpark_cluster::{Caller, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -73,6 +73,7 @@ struct Discovery {
     authorization_endpoint: String,
     token_endpoint: String,
     jwks_uri: String,
+    userinfo_endpoint: Option<String>,
 }
 
 impl Oidc {
@@ -116,9 +117,23 @@ impl Oidc {
         let attempt = self.open::<Attempt>("attempt", cookie).filter(|attempt| attempt.state == state);
         let attempt =
             attempt.ok_or_else(|| refused("this browser began no such sign-in, or began it too long ago"))?;
-        let claims = self.redeem(code, &attempt).await?;
+        let provider = self.discover().await?;
+        let tokens = self.redeem(code, &attempt, &provider).await?;
+        let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
+        let mut claims = self.verify(token, &provider).await?;
         if claims["nonce"] != attempt.nonce.as_str() {
             return Err(refused("the provider's answer is for another sign-in"));
+        }
+        // A provider may keep all but the subject out of its ID tokens.
+        let (name, groups) = (&claims[&self.options.name_claim], &claims[&self.options.groups_claim]);
+        if (name.is_null() || groups.is_null())
+            && let Some((url, token)) =
+                provider.userinfo_endpoint.as_ref().zip(tokens["access_token"].as_str())
+        {
+            match async { ask(self.http.get(require_tls(url)?).bearer_auth(token)).await }.await {
+                Err(error) if !name.is_null() => tracing::warn!(%error, "a user signs in without groups"),
+                info => add_user_info(&mut claims, info?)?,
+            }
         }
         Ok(claims)
     }
@@ -128,20 +143,14 @@ impl Oidc {
         self.options.name(claims).map_or_else(|_| format!("subject {}", claims["sub"]), String::from)
     }
 
+    /// Their name and their groups, whether or not they have a role here.
+    pub fn identity(&self, claims: &Value) -> Result<Caller> {
+        self.options.identity(claims)
+    }
+
     /// Who that is here, and their session.
     pub fn admit(&self, claims: &Value, access: &Access, tokens: &Tokens) -> Result<(Caller, String)> {
-        let mut caller = self.options.caller(claims)?;
-        // Views, saved queries and running ones belong to a name, so a namesake would have those of a token's user.
-        let name = &caller.name;
-        let is_named = self.options.roles.iter().any(|(to, _)| to.strip_prefix("user:") == Some(name));
-        if caller.needs_prefix && !is_named && tokens.user(name)?.is_some() {
-            let advice = format!("if that is you, ask for user:{name} to be named in --oidc-role");
-            return Err(Error::user("forbidden", format!("{name} is the name of a token's user; {advice}")));
-        }
-        // A group that somebody has named after a token's user must not have that user's grants.
-        let is_only_a_user =
-            |name: &str| tokens.user(name).map_or(true, |it| it.is_some_and(|it| !it.needs_prefix));
-        caller.groups.retain(|group| self.has_group(group) || !is_only_a_user(group));
+        let mut caller = self.apart_from(&*tokens.users()?, self.options.caller(claims)?)?;
         caller.require_not_shut_out(access)?;
         let sign = |caller: &Caller| self.sign("session", self.options.session, caller);
         if sign(&caller)?.len() > MAX_TOKEN_BYTES {
@@ -152,6 +161,21 @@ impl Oidc {
             session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
             _ => Err(Error::user("too_large", "you are in too many groups; have the provider send fewer")),
         }
+    }
+
+    /// Keeps the provider's user from passing for a token's. Tokens are issued at any time, so this is asked at every request.
+    pub fn apart_from(&self, users: &TokenUsers, mut caller: Caller) -> Result<Caller> {
+        // Views, saved queries and running ones belong to a name, so a namesake would have those of a token's user.
+        let name = &caller.name;
+        let is_named = self.options.roles.iter().any(|(to, _)| to.strip_prefix("user:") == Some(name));
+        if caller.needs_prefix && !is_named && users.contains_key(name) {
+            let advice = format!("if that is you, ask for user:{name} to be named in --oidc-role");
+            return Err(Error::user("forbidden", format!("{name} is the name of a token's user; {advice}")));
+        }
+        // A group that somebody has named after a token's user must not have that user's grants.
+        let is_only_a_user = |name: &str| users.get(name).is_some_and(|grantees| grantees.contains(name));
+        caller.groups.retain(|group| self.has_group(group) || !is_only_a_user(group));
+        Ok(caller)
     }
 
     pub fn session(&self, token: &str) -> Option<Caller> {
@@ -165,10 +189,11 @@ impl Oidc {
         self.options.roles.iter().any(|(to, _)| is_it(to))
     }
 
-    /// The claims of the ID token that the code is good for.
-    async fn redeem(&self, code: &str, attempt: &Attempt) -> Result<Value> {
-        let (provider, OidcOptions { client_id, client_secret, .. }) =
-            (self.discover().await?, &self.options);
+    /// The tokens that the code is good for.
+    async fn redeem(&self, code: &str, attempt: &Attempt, provider: &Discovery) -> Result<Value> {
+        let OidcOptions { client_id, client_secret, .. } = &self.options;
+        // OAuth has both parts encoded as in a form, unlike HTTP's own Basic scheme.
+        let encoded = |text: &str| String::from_iter(url::form_urlencoded::byte_serialize(text.as_bytes()));
         let mut form = vec![
             ("grant_type", "authorization_code"),
             ("code", code),
@@ -177,16 +202,20 @@ impl Oidc {
         ];
         let mut request = self.http.post(require_tls(&provider.token_endpoint)?);
         match client_secret {
-            Some(secret) => request = request.basic_auth(client_id, Some(secret)),
+            Some(secret) => request = request.basic_auth(encoded(client_id), Some(encoded(secret))),
             None => form.push(("client_id", client_id)),
         }
-        let tokens: Value = ask(request.form(&form)).await?;
-        let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
+        ask(request.form(&form)).await
+    }
 
+    /// The claims of an ID token.
+    async fn verify(&self, token: &str, provider: &Discovery) -> Result<Value> {
+        let client_id = &self.options.client_id;
         let invalid = |error| refused(&format!("the provider's ID token is not valid ({error})"));
         let header = jsonwebtoken::decode_header(token).map_err(invalid)?;
         let mut validation = Validation::new(header.alg);
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
+        validation.validate_nbf = true;
         validation.set_issuer(&[&provider.issuer]);
         validation.set_audience(&[client_id]);
         let published: Value = ask(self.http.get(require_tls(&provider.jwks_uri)?)).await?;
@@ -200,7 +229,11 @@ impl Oidc {
                 outcome = decoded.map(|decoded| decoded.claims).map_err(invalid);
             }
         }
-        outcome
+        let claims: Value = outcome?;
+        if !claims["azp"].is_null() && claims["azp"] != **client_id {
+            return Err(refused("the provider's ID token was issued to another client"));
+        }
+        Ok(claims)
     }
 
     async fn discover(&self) -> Result<Discovery> {
@@ -257,11 +290,16 @@ impl OidcOptions {
         }
     }
 
-    fn caller(&self, claims: &Value) -> Result<Caller> {
+    fn identity(&self, claims: &Value) -> Result<Caller> {
         let name = self.name(claims)?;
         let groups = claims[&self.groups_claim].as_array().into_iter().flatten();
         let groups = groups.filter_map(|group| Some(group.as_str()?.into())).collect();
-        let caller = from_provider(Caller { groups, ..Caller::new(name, Role::Reader) });
+        Ok(from_provider(Caller { groups, ..Caller::new(name, Role::Reader) }))
+    }
+
+    fn caller(&self, claims: &Value) -> Result<Caller> {
+        let caller = self.identity(claims)?;
+        let name = &caller.name;
         let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
         let role = role.ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
@@ -271,9 +309,26 @@ impl OidcOptions {
     }
 }
 
+/// Adds the claims that the ID token lacks.
+fn add_user_info(claims: &mut Value, info: Value) -> Result<()> {
+    if info["sub"] != claims["sub"] {
+        return Err(refused("the provider's UserInfo is of another user"));
+    }
+    // Each source's word that an address is verified holds only for its own address.
+    if claims["email"].is_null() || claims["email"] == info["email"] && claims["email_verified"].is_null() {
+        claims["email_verified"] = info["email_verified"].clone();
+    }
+    let (Value::Object(claims), Value::Object(info)) = (claims, info) else { return Ok(()) };
+    claims.retain(|_, value| !value.is_null());
+    for (name, value) in info.into_iter().filter(|(name, _)| name != "email_verified") {
+        claims.entry(name).or_insert(value);
+    }
+    Ok(())
+}
+
 /// Nobody here knows all the provider's groups, so any name but an address could be one.
 fn from_provider(caller: Caller) -> Caller {
-    Caller { needs_prefix: !caller.name.contains('@'), ..caller }
+    Caller { needs_prefix: !caller.name.contains('@'), issuer: Issuer::Provider, ..caller }
 }
 
 async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {

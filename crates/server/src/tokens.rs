@@ -1,7 +1,7 @@
 //! Who is asking. A token is a random secret, and the tokens file holds one line for each:
 //!
 //! ```text
-//! NAME ROLE SHA-256-OF-THE-SECRET GROUP...
+//! NAME ROLE SHA-256-OF-THE-SECRET GROUP... # A COMMENT
 //! ```
 //!
 //! Only hashes are stored and compared, so neither the file nor the time that a lookup takes gives a secret
@@ -10,11 +10,12 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::Arc;
 
-use ballpark_cluster::{Caller, Role};
+use ballpark_catalog::Viewer;
+use ballpark_cluster::{Caller, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -29,10 +30,11 @@ pub struct Tokens {
 struct Known {
     edition: Edition,
     callers: HashMap<String, Caller>,
+    users: Arc<TokenUsers>,
 }
 
-/// A file's time of change and its length.
-type Edition = (SystemTime, u64);
+/// A file's inode, its length, and when it last changed in any way. Unlike its time of modification, no copy can keep that.
+type Edition = (u64, u64, i64, i64);
 
 impl Tokens {
     pub fn open(path: &Path) -> Result<Self> {
@@ -55,14 +57,14 @@ impl Tokens {
         let groups: String = groups.iter().flat_map(|group| [" ", group]).collect();
         file.write_all(format!("{start}{name} {role} {}{groups}\n", hash(&secret)).as_bytes())?;
         file.sync_all()?;
+        ballpark_storage::sync_name(path)?;
         Ok(secret)
     }
 
-    /// The holder of some token who has this name.
-    pub(crate) fn user(&self, name: &str) -> Result<Option<Caller>> {
+    pub(crate) fn users(&self) -> Result<Arc<TokenUsers>> {
         let mut known = self.known.lock();
         self.refresh(&mut known)?;
-        Ok(known.callers.values().find(|it| it.name == name).cloned())
+        Ok(known.users.clone())
     }
 
     pub(crate) fn authenticate(&self, secret: &str) -> Result<Caller> {
@@ -96,7 +98,7 @@ fn hash(secret: &str) -> String {
 
 fn edition(path: &Path) -> io::Result<Edition> {
     let metadata = fs::metadata(path)?;
-    Ok((metadata.modified()?, metadata.len()))
+    Ok((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
 fn read(path: &Path) -> Result<Known> {
@@ -105,9 +107,8 @@ fn read(path: &Path) -> Result<Known> {
     let mut callers = HashMap::new();
     for (at, line) in fs::read_to_string(path).map_err(unreadable)?.lines().enumerate() {
         let place = || format!("{}, line {}", path.display(), at + 1);
-        match line.split_whitespace().collect::<Vec<_>>()[..] {
+        match line.split_whitespace().take_while(|word| !word.starts_with('#')).collect::<Vec<_>>()[..] {
             [] => {}
-            [first, ..] if first.starts_with('#') => {}
             [name, role, hash, ref groups @ ..] => {
                 let role = parse_role(role).map_err(|error| error.during(place()))?;
                 let groups = groups.iter().map(|group| group.to_string()).collect();
@@ -120,10 +121,12 @@ fn read(path: &Path) -> Result<Known> {
         }
     }
     let groups: HashSet<_> = callers.values().flat_map(|it| it.groups.clone()).collect();
+    let mut users = TokenUsers::new();
     for caller in callers.values_mut() {
         caller.needs_prefix = groups.contains(&caller.name) && !caller.name.contains('@');
+        users.entry(caller.name.clone()).or_default().extend(caller.grantees());
     }
-    Ok(Known { edition, callers })
+    Ok(Known { edition, callers, users: users.into() })
 }
 
 #[cfg(test)]

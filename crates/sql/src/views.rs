@@ -60,8 +60,8 @@ impl Expansions {
     pub fn require_read(&self, name: &str, snapshot: &Snapshot) -> Result<()> {
         let Err(refusal) = snapshot.require_read(name) else { return Ok(()) };
         match &self.innermost {
-            // The view knows only the groups that its author had then.
-            Some(view) if view.author().is_some() && view.author() == snapshot.limited_viewer() => {
+            // Its author may have another token, with more groups than this one.
+            Some(view) if view.lender().is_some() && view.lender() == snapshot.limited_viewer() => {
                 Err(refusal)
             }
             Some(view) if view.lends(name, snapshot) => {
@@ -201,8 +201,8 @@ pub fn names_in(sql: &str) -> BTreeSet<String> {
 }
 
 /// The tables and views that somebody must be allowed to read, to run this query.
-pub fn grants_needed(sql: &str, snapshot: &Snapshot) -> BTreeSet<String> {
-    let mut needed = names_in(sql);
+pub fn grants_needed(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String> {
+    let mut needed = relations_in(query);
     let (mut rest, mut seen) = (Vec::from_iter(needed.clone()), BTreeSet::new());
     while let Some(name) = rest.pop() {
         let Some(view) = snapshot.views.get(&name).filter(|_| seen.insert(name.clone())) else { continue };
@@ -219,15 +219,19 @@ pub fn may_name(view: &View, name: &str) -> bool {
 }
 
 fn find_names(sql: &str) -> Option<BTreeSet<String>> {
-    let (statement, mut names) = (parse::query_as_written(sql).ok()?, BTreeSet::new());
-    _ = visit_relations(&statement, |name| {
+    Some(relations_in(&*parse::query_as_written(sql).ok()?))
+}
+
+fn relations_in(query: &ast::Query) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    _ = visit_relations(query, |name| {
         let last = name.0.last().and_then(|part| part.as_ident());
         names.extend(last.map(normalize));
         // DataFusion folds only ASCII.
         names.extend(last.filter(|it| it.quote_style.is_none()).map(|it| it.value.to_ascii_lowercase()));
         ControlFlow::<()>::Continue(())
     });
-    Some(names)
+    names
 }
 
 /// Whether the name stands somewhere for what is neither a WITH table nor a function.

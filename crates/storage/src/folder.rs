@@ -13,18 +13,17 @@ use crate::{Segment, SegmentId};
 pub fn create_synced_folder(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     sync_folder(dir)?;
-    for parent in std::path::absolute(dir)?.ancestors().skip(1) {
-        // A folder that we may not read, or whose file system cannot sync, is not one that a node made.
-        if let Err(error) = sync_folder(parent)
-            && !matches!(
-                error.kind(),
-                ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
-            )
-        {
-            return Err(error);
-        }
+    std::path::absolute(dir)?.ancestors().try_for_each(sync_name)
+}
+
+/// Syncs the folder that a path is in, if it can be. One that we may not read, or whose file system cannot sync, is not
+/// one that a node made.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    match std::path::absolute(path)?.parent().map_or(Ok(()), sync_folder) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => Ok(()),
+        synced => synced,
     }
-    Ok(())
 }
 
 pub fn sync_folder(dir: &Path) -> io::Result<()> {

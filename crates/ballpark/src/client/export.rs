@@ -1,6 +1,8 @@
 //! `ballpark export`: a table or an answer, as a Parquet file here or in an object store. It appears whole or not at all.
 
+use std::fs::Permissions;
 use std::io::{Cursor, Read, Seek, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::time::Duration;
 
@@ -91,14 +93,25 @@ fn write(mut file: Download, destination: &str) -> Result<()> {
         return ballpark_lake::upload(destination, file);
     }
     let unwritable = |error: std::io::Error| Error::user("bad_file", error).during(destination);
-    let folder =
-        Path::new(destination).parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let readable = std::os::unix::fs::PermissionsExt::from_mode(0o666);
-    let mut unfinished =
-        tempfile::Builder::new().permissions(readable).tempfile_in(folder).map_err(unwritable)?;
-    std::io::copy(&mut file, &mut unfinished).and_then(|_| unfinished.flush()).map_err(unwritable)?;
-    unfinished.as_file().sync_all().map_err(unwritable)?;
-    unfinished.persist(destination).map(drop).map_err(|error| unwritable(error.error))
+    replace(Path::new(destination), &mut file).map_err(unwritable)
+}
+
+/// Like a shell's `>`, it writes through a link, and leaves who may read the file as it was.
+fn replace(path: &Path, content: &mut impl Read) -> std::io::Result<()> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let (folder, old) = (path.parent().unwrap_or(&path), path.metadata().ok());
+    let mode = Permissions::from_mode(if old.is_some() { 0o600 } else { 0o666 });
+    let mut unfinished = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?;
+    std::io::copy(content, &mut unfinished)?;
+    if let Some(old) = old {
+        // Only root can give a file away. The rights of a group that we cannot give it to must not pass to another.
+        _ = fchown(&unfinished, Some(old.uid()), None);
+        let kept = if fchown(&unfinished, None, Some(old.gid())).is_ok() { 0o777 } else { 0o707 };
+        unfinished.as_file().set_permissions(Permissions::from_mode(old.mode() & kept))?;
+    }
+    unfinished.as_file().sync_all()?;
+    unfinished.persist(&path)?;
+    ballpark_storage::sync_name(&path)
 }
 
 type Piece = Box<dyn Read + Send>;

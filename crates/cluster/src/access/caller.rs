@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
-use ballpark_catalog::{Access, GROUP, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer};
+use ballpark_catalog::{Access, GROUP, Issuer, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use super::Directory;
 use crate::SnapshotId;
 
 /// Each role may do all that the ones before it may.
@@ -35,6 +36,11 @@ pub struct Caller {
     /// Present for a statement that may be one of several which take effect together.
     #[serde(skip)]
     pub transaction: Option<crate::InTransaction>,
+    #[serde(skip)]
+    pub issuer: Issuer,
+    /// What was known of the other users when this one's token was shown.
+    #[serde(skip)]
+    pub directory: Option<Directory>,
     /// The limit that the caller's connection has set itself. It cannot lift the one that an admin has set.
     #[serde(skip)]
     pub statement_timeout: Option<Duration>,
@@ -51,6 +57,8 @@ impl Caller {
             groups: Vec::new(),
             needs_prefix: false,
             transaction: None,
+            issuer: Issuer::default(),
+            directory: None,
             statement_timeout: None,
             snapshot: None,
         }
@@ -179,6 +187,14 @@ impl Viewer for Caller {
         let names = self.groups.iter().chain([&self.name]);
         let spellings = names.flat_map(|name| ["", USER, GROUP].map(|prefix| format!("{prefix}{name}")));
         spellings.filter(|grantee| self.is(grantee)).collect()
+    }
+
+    fn issuer(&self) -> Issuer {
+        self.issuer
+    }
+
+    fn still_reaches(&self, grantee: &str, user: &str, issuer: Option<Issuer>) -> Option<bool> {
+        self.directory.as_ref().map_or(Some(true), |directory| directory.still_reaches(grantee, user, issuer))
     }
 
     fn require_read(&self, access: &Access, relation: &str) -> Result<()> {

@@ -5,17 +5,19 @@
 
 mod allowance;
 mod caller;
+mod directory;
 pub(crate) mod history;
 mod statements;
 
 use std::time::SystemTime;
 
-use ballpark_catalog::{AccessChange, Change, SavedQuery, Snapshot};
+use ballpark_catalog::{AccessChange, Change, History, SavedQuery, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Avoided, Statement};
 
 pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
+pub use self::directory::{Directory, TokenUsers};
 pub(crate) use self::statements::lists_projections;
 pub use self::statements::read as read_setting;
 use crate::Coordinator;
@@ -55,7 +57,7 @@ impl Coordinator {
     }
 
     /// Replaces the caller's query of that name, if there is one.
-    pub async fn save_query(&self, query: SavedQuery, caller: &Caller) -> Result<()> {
+    pub async fn save_query(&self, query: SavedQuery, may_replace: bool, caller: &Caller) -> Result<()> {
         if let Some(team) = query.team.as_ref().filter(|team| !caller.is(team) && caller.role != Role::Admin)
         {
             return Err(Error::user(
@@ -64,11 +66,24 @@ impl Coordinator {
             ));
         }
         let query = SavedQuery { owner: caller.name.clone(), ..query };
+        let name = query.name.clone();
+        let is_free = |history: &History| {
+            let is_used =
+                history.latest().access.saved.iter().any(|it| it.owner == caller.name && it.name == name);
+            if is_used && !may_replace {
+                return Err(Error::user(
+                    "bad_request",
+                    format!("you have a query called {name}; save again to replace it"),
+                ));
+            }
+            Ok(())
+        };
         let (bytes, save) = (query.bytes(), AccessChange::Save(query));
         // One that is too large to keep costs nothing, and is told so.
         self.catalog.latest().await?.access.check(&save)?;
         self.allowances.spend(&caller.name, bytes)?;
-        self.define(Change::Access(save)).await
+        self.catalog.commit_if(Change::Access(save), is_free).await?;
+        self.witness_nothing().await
     }
 
     pub async fn unsave_query(&self, name: String, caller: &Caller) -> Result<()> {

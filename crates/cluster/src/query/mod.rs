@@ -166,7 +166,7 @@ impl Coordinator {
         let snapshot = self.snapshot_for(caller, false).await?;
         let plan = self.planning(
             &QueryRequest::new(sql),
-            caller.sight_of(&snapshot, &snapshot),
+            self.sight_of(&snapshot, caller, false),
             SystemTime::now(),
             caller,
         );
@@ -228,8 +228,7 @@ impl Coordinator {
                 (snapshot, bookmark)
             }
         };
-        let latest = if request.resume.is_some() { self.catalog.known() } else { snapshot.clone() };
-        let snapshot = caller.sight_of(&snapshot, &latest);
+        let snapshot = self.sight_of(&snapshot, caller, request.resume.is_some());
         let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));
         let timeout = caller
             .setting(&self.catalog.known().access, Setting::StatementTimeout)

@@ -36,6 +36,17 @@ impl Coordinator {
         Ok(snapshot)
     }
 
+    /// Rows may come from an older snapshot, but what the caller may read is decided by the grants and views of the present.
+    pub(super) fn sight_of(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        caller: &Caller,
+        is_resumed: bool,
+    ) -> Arc<Snapshot> {
+        let may_be_older = is_resumed || caller.snapshot.is_some();
+        caller.sight_of(snapshot, &if may_be_older { self.catalog.known() } else { snapshot.clone() })
+    }
+
     pub(super) async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
         let id = SnapshotId { version: bookmark.snapshot, fingerprint: bookmark.fingerprint };
         let snapshot = self.snapshot_at(id).await?;

@@ -182,7 +182,8 @@ fn tampered_with(
 ) -> BTreeSet<String> {
     let is_alike = |name: &String, sql: &String| {
         now.views.get(name).is_some_and(|view| {
-            restored.contains(name) || view.sql == Origin::split_from(sql).0 && view.author().is_none()
+            let is_by_another = view.author().is_some() && !view.is_restored();
+            restored.contains(name) || view.sql == Origin::split_from(sql).0 && !is_by_another
         })
     };
     views.retain(|name, sql| now.require_unused(name).is_ok() || is_alike(name, sql));

@@ -29,9 +29,17 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/sign-in/offered", get(async |State(gateway): Shared| Json(gateway.oidc.is_some())))
         .route("/sign-in", get(begin))
         .route("/signed-in", get(finish))
-        .route("/v1/me", get(async |Authenticated(caller)| Json(caller)))
+        .route("/v1/me", get(me))
         .route("/v1/saved", get(saved))
         .route("/v1/saved/{name}", put(save).delete(unsave))
+}
+
+async fn me(State(gateway): Shared, Authenticated(caller): Authenticated) -> Json<Value> {
+    let visible = caller.visible(&gateway.coordinator.catalog.known());
+    let Caller { name, role, groups, .. } = caller;
+    Json(
+        json!({ "name": name, "role": role, "groups": groups, "views": Vec::from_iter(visible.views.keys()) }),
+    )
 }
 
 fn provider(gateway: &Gateway) -> Result<&Oidc, Error> {
@@ -85,14 +93,20 @@ async fn finish(
         None => provider.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
     };
     // Whoever the provider has not vouched for is only counted: anybody could fill the log or the history that way.
-    let session = claims.and_then(|claims| {
+    let session = async {
+        let claims = claims?;
         let mut audit = gateway.audit(&Caller::new(&provider.name_in(&claims), Role::Reader), "sign-in", "");
-        let admitted = provider.admit(&claims, &gateway.coordinator.catalog.known().access, &gateway.tokens);
-        let (caller, session) = admitted.inspect_err(|error| audit.refused(error))?;
+        let admitting = async {
+            // Somebody who has lost their role with their groups is refused, but not before their views have lost those too.
+            gateway.coordinator.renew_groups(&provider.identity(&claims)?, &*gateway.tokens.users()?).await?;
+            provider.admit(&claims, &gateway.coordinator.catalog.known().access, &gateway.tokens)
+        };
+        let (caller, session) = admitting.await.inspect_err(|error| audit.refused(error))?;
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
         audit.entry.outcome = "done".into();
-        Ok(session)
-    });
+        Ok::<_, Error>(session)
+    };
+    let session = session.await;
     let mut fragment = url::form_urlencoded::Serializer::new(String::new());
     match session {
         Ok(session) => fragment.append_pair("token", &session),
@@ -117,6 +131,8 @@ struct Save {
     sql: String,
     until: Option<f64>,
     team: Option<String>,
+    /// With `false`, a name that is in use is refused.
+    replace: Option<bool>,
 }
 
 async fn save(
@@ -127,10 +143,13 @@ async fn save(
 ) -> Result<Json<Value>, Refusal> {
     let advice =
         r#"send {"sql": "SELECT ...", "until": 0.01, "team": "pricing"}, of which only sql is needed"#;
-    let Save { sql, until, team } = serde_json::from_slice(&body)
+    let Save { sql, until, team, replace } = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
     let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, team };
-    gateway.audit(&caller, "save", &name).of(gateway.coordinator.save_query(query, &caller)).await?;
+    gateway
+        .audit(&caller, "save", &name)
+        .of(gateway.coordinator.save_query(query, replace.unwrap_or(true), &caller))
+        .await?;
     Ok(Json(json!({ "saved": name })))
 }
 

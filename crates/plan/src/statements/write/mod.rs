@@ -97,8 +97,7 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
 
 /// What keeps a new table from those who could not run its query. Only an admin changes grants, since they outlive the table.
 fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<Vec<AccessChange>> {
-    let changes =
-        snapshot.latest_access().closing_copy(name, &views::grants_needed(&query.to_string(), snapshot));
+    let changes = snapshot.latest_access().closing_copy(name, &views::grants_needed(query, snapshot));
     match snapshot.limited_viewer() {
         Some(who) if !changes.is_empty() => {
             let why = "it would have readers who may not read what it is made of";
@@ -107,6 +106,18 @@ fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<V
         }
         _ => Ok(changes),
     }
+}
+
+/// Rows go only where everybody who can then read them could have run their query.
+fn require_no_new_readers(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<()> {
+    let sources = views::grants_needed(query, snapshot);
+    let Some(closed) = sources.iter().find(|source| snapshot.has_other_readers(name, source)) else {
+        return Ok(());
+    };
+    let why = format!("some who may read {name} may not read {closed}, so its rows cannot go there");
+    let advice =
+        format!("an admin can close {name} as far, or else share those rows by a view to select from");
+    Err(Error::user("forbidden", format!("{why}; {advice}")))
 }
 
 fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Result<Write> {
@@ -125,15 +136,15 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     views::require_changeable(&name, snapshot)?;
     let sql =
         if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
-    let view = View::new(sql.clone(), views::names_in(&sql), snapshot);
-    let mut view = match view {
-        _ if statement.starts_with(View::OF_ANOTHER_AUTHOR) => view.disowned(snapshot),
-        _ if statement.starts_with(View::OF_AN_UNKNOWN_AUTHOR) => view.distrusted(snapshot),
-        view => view,
-    };
+    let mut view = View::new(sql.clone(), views::names_in(&sql), snapshot);
     // An origin says whose grants a view goes by, so only an admin's restore may bring one.
     let restored = Origin::split_from(statement).1.filter(|_| snapshot.limited_viewer().is_none());
     view.origin = restored.clone().or(view.origin);
+    let mut view = match view {
+        _ if statement.starts_with(View::OF_ANOTHER_AUTHOR) => view.given_back(snapshot),
+        _ if statement.starts_with(View::OF_AN_UNKNOWN_AUTHOR) => view.distrusted(snapshot),
+        view => view,
+    };
     // Tried with the view in place, so that one which names itself is found out now. It is the very text that will be
     // stored, so what it reads is checked against its author's grants.
     let mut with_it = snapshot.clone();

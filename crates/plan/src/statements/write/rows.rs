@@ -97,6 +97,7 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
             _ => error,
         }
     })?;
+    super::require_no_new_readers(&table.name, source, snapshot)?;
     Ok(Write::Append { table: table.definition(), rows, creates: false, closing: Vec::new() })
 }
 

@@ -1,0 +1,100 @@
+"""Signing in at a provider that holds its client to the letter of OpenID Connect, and says what each test tells it to."""
+
+import base64
+import json
+import threading
+import time
+from collections.abc import Iterator
+from urllib.parse import parse_qsl, unquote_plus, urlsplit
+
+import flask
+import pytest
+import requests
+from conftest import Cluster
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from werkzeug.serving import make_server
+
+SECRET = "a+b/c%41:="
+ADA = {"email": "ada@example.com", "email_verified": True, "groups": ["pricing"]}
+
+
+def encoded(part: bytes) -> str:
+    return base64.urlsafe_b64encode(part).decode().rstrip("=")
+
+
+class Provider:
+    def __init__(self) -> None:
+        app, self.key = flask.Flask(__name__), Ed25519PrivateKey.generate()
+        self.server = make_server("127.0.0.1", 0, app, threaded=True)
+        self.url, self.claims, self.info = f"http://127.0.0.1:{self.server.port}", {}, {}
+        endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
+        discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
+        key = {"kty": "OKP", "crv": "Ed25519", "x": encoded(self.key.public_key().public_bytes_raw())}
+        app.add_url_rule("/.well-known/openid-configuration", "discovery", lambda: discovery)
+        app.add_url_rule("/keys", "keys", lambda: {"keys": [key]})
+        app.post("/token")(self.token)
+        app.get("/userinfo")(self.user_info)
+
+    def token(self) -> tuple[dict, int]:
+        if unquote_plus(flask.request.authorization.password) != SECRET:
+            return {"error": "invalid_client"}, 401
+        claims = {"iss": self.url, "aud": "ballpark", "sub": "ada", "exp": int(time.time()) + 3600, **self.claims}
+        signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims))
+        return {"access_token": "pass", "id_token": f"{signed}.{encoded(self.key.sign(signed.encode()))}"}, 200
+
+    def user_info(self) -> tuple[dict, int]:
+        if self.info is None or flask.request.authorization.token != "pass":
+            return {"error": "invalid_token"}, 401
+        return {"sub": "ada", **self.info}, 200
+
+
+@pytest.fixture(scope="module")
+def provider() -> Iterator[Provider]:
+    provider = Provider()
+    threading.Thread(target=provider.server.serve_forever, daemon=True).start()
+    yield provider
+    provider.server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def url(tmp_path_factory: pytest.TempPathFactory, provider: Provider) -> Iterator[str]:
+    folder = tmp_path_factory.mktemp("strict")
+    (folder / "secret").write_text(SECRET)
+    flags = [f"issuer={provider.url}", "client-id=ballpark", f"secret-file={folder}/secret"]
+    flags += ["role=pricing=loader,ada@example.com=reader"]
+    cluster = Cluster(folder / "cluster")
+    cluster.manage("up", "--workers=1", *(f"--coordinator-flag=--oidc-{flag}" for flag in flags))
+    yield cluster.urls[0]
+    cluster.manage("down")
+
+
+@pytest.mark.parametrize(
+    ("claims", "info", "outcome"),
+    [
+        (ADA, None, "loader"),
+        ({}, ADA, "loader"),
+        ({"email": ADA["email"]}, ADA, "loader"),
+        ({**ADA, "groups": None}, None, "reader"),
+        ({**ADA, "aud": ["ballpark", "other"], "azp": "ballpark", "nbf": 0}, None, "loader"),
+        ({**ADA, "aud": ["ballpark", "other"], "azp": "other"}, None, "another client"),
+        ({**ADA, "nbf": 2**33}, None, "not valid"),
+        ({}, {**ADA, "sub": "bo"}, "another user"),
+        ({}, None, "401"),
+        ({"email": ADA["email"]}, {**ADA, "email": "bo@example.com"}, "does not say that it has verified"),
+        ({"email_verified": True}, {"email": ADA["email"]}, "does not say that it has verified"),
+    ],
+)
+def test_a_sign_in_ends_in_a_role_or_a_reason(
+    provider: Provider, url: str, claims: dict, info: dict | None, outcome: str
+) -> None:
+    begun = requests.get(f"{url}/sign-in", {"console": url}, allow_redirects=False, timeout=60)
+    asked = dict(parse_qsl(urlsplit(begun.headers["location"]).query))
+    provider.claims, provider.info = {"nonce": asked["nonce"], **claims}, info
+    reply, cookie = {"code": "any", "state": asked["state"]}, {"Cookie": begun.headers["set-cookie"].split(";")[0]}
+    ended = requests.get(asked["redirect_uri"], reply, headers=cookie, allow_redirects=False, timeout=60)
+    told = dict(parse_qsl(urlsplit(ended.headers["location"]).fragment))
+    if "token" in told:
+        me = requests.get(f"{url}/v1/me", headers={"Authorization": f"Bearer {told['token']}"}, timeout=60)
+        assert me.json()["role"] == outcome
+    else:
+        assert outcome in str(told)

@@ -1,0 +1,190 @@
+"""Each statement is authorised by the grants, views and users of the present, and closed rows stay closed."""
+
+import hashlib
+import http.client
+import json
+import os
+import socket
+import subprocess
+import sys
+from contextlib import closing, suppress
+from urllib.parse import parse_qsl, urlsplit
+
+import psycopg
+import pytest
+from harness import Refused, eventually
+
+
+def with_payroll(up, *flags):
+    cluster = up(" ".join(["--workers 1", *(f"--coordinator-flag={flag}" for flag in flags)]))
+    cluster.sql("CREATE TABLE payroll AS SELECT 1 AS id, 100 AS pay")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.sql("GRANT SELECT ON payroll TO hr")
+    return cluster
+
+
+def issue(cluster, user, role, *groups):
+    """In the place of any token that the user had."""
+    revoke(cluster, user)
+    file = cluster.dir / "credentials/tokens"
+    return cluster.run(
+        "token", user, "--role", role, "--file", file, *(f"--group={it}" for it in groups)
+    ).stdout.strip()
+
+
+def revoke(cluster, user):
+    file = cluster.dir / "credentials/tokens"
+    file.write_text("".join(line for line in file.read_text().splitlines(True) if not line.startswith(f"{user} ")))
+
+
+def may(cluster, token, sql):
+    try:
+        return bool(cluster.sql(sql, token=token))
+    except Refused as refusal:
+        assert refusal.status == 403
+        return False
+
+
+def reading_repeatably(cluster):
+    port = urlsplit(cluster.urls[0]).port
+    db = psycopg.connect(f"postgres://any:{cluster.issue('ada')}@127.0.0.1:{port}/ballpark", autocommit=True)
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("SELECT 1")
+    return db
+
+
+@pytest.mark.parametrize("change", ["DROP VIEW shared", "CREATE OR REPLACE VIEW shared AS SELECT 0 AS pay"])
+def test_a_transaction_reads_no_view_that_was_taken_back(up, change):
+    cluster = with_payroll(up)
+    for name in ("shared", "kept"):
+        cluster.sql(f"CREATE VIEW {name} AS SELECT pay FROM payroll")
+    cluster.sql("CREATE TABLE plain AS SELECT 7 AS id")
+    with reading_repeatably(cluster) as db:
+        cluster.sql(change)
+        cluster.sql("DROP TABLE plain")
+        assert db.execute("SELECT pay, id FROM kept, plain").fetchall() == [(100, 7)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            db.execute("SELECT pay FROM shared")
+
+
+def test_a_view_lends_by_a_group_only_while_its_author_is_in_it(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW mine AS SELECT pay FROM payroll", token=issue(cluster, "lou", "loader", "hr"))
+    ada = cluster.issue("ada")
+    for groups in (["hr"], [], ["hr"]):
+        issue(cluster, "lou", "loader", *groups)
+        assert may(cluster, ada, "SELECT pay FROM mine") == bool(groups)
+    revoke(cluster, "lou")
+    assert not may(cluster, ada, "SELECT pay FROM mine")
+
+
+def test_a_restored_view_is_still_its_authors(up, tmp_path):
+    cluster, copy = with_payroll(up), up("--workers 1")
+    cluster.sql("CREATE VIEW mine AS SELECT pay FROM payroll", token=issue(cluster, "lou", "loader", "hr"))
+    cluster.run("backup", tmp_path / "backup")
+    copy.run("restore", tmp_path / "backup")
+    issue(copy, "lou", "loader", "hr")
+    assert may(copy, copy.issue("ada"), "SELECT pay FROM mine")
+    lou = issue(copy, "lou", "loader")
+    assert not may(copy, lou, "SELECT pay FROM mine")
+    assert not may(copy, copy.issue("max", "loader"), "DROP VIEW mine")
+    assert may(copy, lou, "CREATE OR REPLACE VIEW mine AS SELECT 1")
+
+
+def test_an_insert_gives_closed_rows_no_new_reader(up):
+    cluster = with_payroll(up)
+    lou = issue(cluster, "lou", "loader", "hr")
+    cluster.sql("CREATE TABLE filled (pay BIGINT)")
+    for token in (lou, cluster.token):
+        for rows in ("SELECT pay FROM payroll", "SELECT (SELECT MAX(pay) FROM PAYROLL)"):
+            assert not may(cluster, token, f"INSERT INTO filled {rows}")
+    cluster.sql("CREATE VIEW total AS SELECT SUM(pay) AS pay FROM payroll")
+    assert may(cluster, lou, "INSERT INTO filled SELECT pay FROM total")
+    cluster.sql("REVOKE SELECT ON filled FROM PUBLIC")
+    cluster.sql("GRANT SELECT ON filled TO hr, lou")
+    assert may(cluster, lou, "INSERT INTO filled SELECT pay FROM payroll")
+    assert cluster.sql("SELECT COUNT(*) FROM filled") == [[2]]
+
+
+def test_a_comment_after_a_token_gives_it_no_groups(up):
+    cluster = with_payroll(up)
+    token, file = cluster.issue("bob"), cluster.dir / "credentials/tokens"
+    file.write_text(file.read_text().rstrip() + "  # contractor, no hr access\n")
+    assert may(cluster, token, "SELECT 1") and not may(cluster, token, "SELECT pay FROM payroll")
+
+
+def test_a_token_that_is_swapped_ends_though_the_file_keeps_its_time(up):
+    cluster = up("--workers 1")
+    token, file = cluster.issue("bob"), cluster.dir / "credentials/tokens"
+    assert may(cluster, token, "SELECT 1")
+    before = file.stat()
+    file.write_text(file.read_text().replace(hashlib.sha256(token.encode()).hexdigest(), "0" * 64))
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with pytest.raises(Refused, match="unauthenticated"):
+        cluster.sql("SELECT 1", token=token)
+
+
+def test_an_export_keeps_the_mode_of_the_file_that_it_replaces(up, tmp_path):
+    file, link = tmp_path / "payroll.parquet", tmp_path / "latest.parquet"
+    file.touch(0o600)
+    link.symlink_to(file)
+    up("--workers 1").run("export", "SELECT 7 AS pay", link, umask=0o022)
+    assert link.stat().st_mode & 0o777 == 0o600 and file.read_bytes().startswith(b"PAR1")
+
+
+@pytest.fixture(scope="module")
+def provider():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+
+    def listens():
+        with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+            return True
+
+    with subprocess.Popen([sys.executable, "-m", "oidc_provider_mock", f"--port={port}"]) as process:
+        try:
+            eventually(listens)
+            yield f"http://127.0.0.1:{port}"
+        finally:
+            process.kill()
+
+
+def visit(method, url, body=None, **headers):
+    parts = urlsplit(url)
+    with closing(http.client.HTTPConnection(parts.netloc)) as connection:
+        connection.request(method, f"{parts.path}?{parts.query}", body, headers)
+        return connection.getresponse().headers
+
+
+@pytest.fixture
+def company(up, provider, tmp_path):
+    """A cluster, and a function that signs Eve in with some groups."""
+    (tmp_path / "secret").write_text("secret")
+    flags = [f"issuer={provider}", "client-id=ballpark", f"secret-file={tmp_path}/secret", "role=staff=loader"]
+    cluster = with_payroll(up, *(f"--oidc-{flag}" for flag in flags))
+
+    def sign_in(*groups):
+        claims = json.dumps({"email": "eve@example.com", "email_verified": True, "groups": groups})
+        visit("PUT", f"{provider}/users/eve", claims, **{"Content-Type": "application/json"})
+        begun = visit("GET", f"{cluster.urls[0]}/sign-in?console={cluster.urls[0]}/")
+        back = visit("POST", begun["Location"], "sub=eve", **{"Content-Type": "application/x-www-form-urlencoded"})
+        done = visit("GET", back["Location"], Cookie=begun["Set-Cookie"].split(";")[0])
+        return dict(parse_qsl(urlsplit(done["Location"]).fragment)).get("token")
+
+    return cluster, sign_in
+
+
+def test_a_providers_group_never_has_the_grants_of_a_tokens_user(company):
+    cluster, sign_in = company
+    eve, etl = sign_in("staff", "etl"), cluster.issue("etl")
+    cluster.sql("GRANT SELECT ON payroll TO etl")
+    assert may(cluster, etl, "SELECT pay FROM payroll") and not may(cluster, eve, "SELECT pay FROM payroll")
+
+
+def test_a_view_goes_by_the_groups_of_its_authors_last_sign_in(company):
+    cluster, sign_in = company
+    cluster.sql("CREATE VIEW hers AS SELECT pay FROM payroll", token=sign_in("staff", "hr"))
+    ada = cluster.issue("ada")
+    for groups in (["staff", "hr"], ["staff"], ["staff", "hr"], []):
+        sign_in(*groups)
+        assert may(cluster, ada, "SELECT pay FROM hers") == ("hr" in groups)
