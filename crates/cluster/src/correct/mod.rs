@@ -8,6 +8,7 @@
 //! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
 //! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
+mod files;
 mod jumps;
 mod replay;
 mod retention;

@@ -13,6 +13,7 @@ use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
+use super::files::{self, FileChanges};
 use super::replay::{Replay, Without, counted_from};
 use crate::load::Delivery;
 use crate::{Backup, Coordinator};
@@ -58,7 +59,8 @@ impl Coordinator {
         let at = revisions.iter().position(|it| it.version == receipt.version).ok_or_else(too_old)?;
         let load = revisions[at].clone();
 
-        require_not_loaded_again(&load, &standing(&revisions[at + 1..]))?;
+        let had = same_table(&oldest, table).map(|it| it.provenance.clone()).unwrap_or_default();
+        let FileChanges { forgotten, remembered } = files::without(&load, &had, &revisions)?;
 
         let mut replaced = self.segments_at(table, load.version - 1).await?;
         let mut loaded = self.segments_at(table, load.version).await?;
@@ -89,16 +91,7 @@ impl Coordinator {
             wanted = self.replay(replay, without, table, &history, &now).await?;
         }
 
-        revisions.remove(at);
-        // Other loads may have brought the same files, before it or since.
-        let mut files = same_table(&oldest, table).map(|it| it.provenance.files.clone()).unwrap_or_default();
-        for revision in standing(&revisions) {
-            revision.forgotten_files.iter().for_each(|file| _ = files.remove(file));
-            files.extend(revision.files.clone());
-        }
-        let touched = load.files.keys().chain(&load.forgotten_files);
-        let remembered_files =
-            touched.filter_map(|file| Some((file.clone(), files.get(file)?.clone()))).collect();
+        let remembered_files = remembered.into_iter().collect();
         let correction = Correction {
             removed: table
                 .segments
@@ -106,7 +99,7 @@ impl Coordinator {
                 .map(|it| it.info.id)
                 .filter(|id| !wanted.contains_key(id))
                 .collect(),
-            forgotten_files: load.files.keys().cloned().collect(),
+            forgotten_files: forgotten,
             undone_load: Some(load_id.into()),
             ..Correction::of(table)
         };
@@ -174,23 +167,8 @@ pub(super) fn may_get_rows_back(history: &History, table: &Table) -> bool {
         .any(|it| it.load_id.is_some() && it.rewrite.is_some() || counted_from(it).is_some())
 }
 
-/// A file that a replacement has forgotten is new to the next `sync`. Its old rows must then not come back beside the new ones,
-/// unless a later replacement takes them all away again.
-fn require_not_loaded_again(load: &Revision, later: &[Arc<Revision>]) -> Result<()> {
-    if later.iter().any(|it| it.load_id.is_some() && !it.forgotten_files.is_empty()) {
-        return Ok(());
-    }
-    let mut forgotten = load.forgotten_files.iter().filter(|file| !load.files.contains_key(*file));
-    let loaded_again = |file| {
-        later.iter().find_map(|it| Some((file, it.load_id.as_ref().filter(|_| it.files.contains_key(file))?)))
-    };
-    let Some((file, id)) = forgotten.find_map(loaded_again) else { return Ok(()) };
-    let why = format!("the rows of {file} would come back, and load {id} has brought that file again");
-    Err(Error::user("cannot_undo", format!("the load cannot be undone, since {why}; undo that one first")))
-}
-
 /// Leaves out each load that one of these has undone, and that undo too.
-fn standing(revisions: &[Arc<Revision>]) -> Vec<Arc<Revision>> {
+pub(super) fn standing(revisions: &[Arc<Revision>]) -> Vec<Arc<Revision>> {
     let mut standing: Vec<Arc<Revision>> = Vec::new();
     for revision in revisions {
         let undone = revision.undone_load.as_ref();

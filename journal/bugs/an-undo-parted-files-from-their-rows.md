@@ -1,0 +1,13 @@
+# An undo parted the record of files from their rows (FA45, FA49, FA50)
+
+**How it showed.** After some histories of replacements and undos, `sync` said "in step" while a file's rows were missing, or there twice.
+
+**Found by.** A model tester of files and connectors.
+
+**Cause.** The rows were worked out by making the later revisions again, but the record was patched from the lists of the undone load alone. A replacement deletes all rows, while its list has only the files that it knew.
+
+**Fix.** `correct/files.rs` makes the same revisions again for the record. An undo is refused if a file would come back under a later load that took it for new.
+
+**Test.** `test_the_record_of_files_and_their_rows_change_together` (random histories on fixed seeds), `test_FA49_*` and `test_FA50_*` in tests/defects/test_sync.py. FA45 has a unit test in `correct/files.rs`.
+
+**Cost.** If a file was loaded twice, and the first load was undone and has left the history, the second cannot be undone. Nothing then tells whether there was a third. A count for each file would, but needs another format.
