@@ -16,7 +16,7 @@ use object_store::{GetOptions, ObjectStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::list::VERSION_MARK;
-use crate::store::{changed, failure, is_remote, store_of, wait};
+use crate::store::{changed, failure, gone, is_remote, store_of, wait};
 use crate::{File, bad_file};
 
 /// A request for less would spend most of its time waiting for the first byte.
@@ -45,6 +45,12 @@ enum Place {
 
 impl Object {
     pub fn open(file: &File, block: u64) -> Result<Arc<Self>> {
+        let open = || {
+            std::fs::File::open(&file.place).map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => gone(),
+                _ => bad_file(error),
+            })
+        };
         let place = if is_remote(&file.place) {
             let (store, key) = store_of(&file.place)?;
             let blocks = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(KEPT_BYTES);
@@ -52,9 +58,9 @@ impl Object {
             Place::Remote { store, key, block: block.into(), blocks: blocks.build() }
         } else if !file.checksums.is_empty() {
             let checksums = file.checksums.clone();
-            Place::Copied { file: std::fs::File::open(&file.place).map_err(bad_file)?, checksums }
+            Place::Copied { file: open()?, checksums }
         } else {
-            Place::Local(std::fs::File::open(&file.place).map_err(bad_file)?)
+            Place::Local(open()?)
         };
         let version = file.is_mutable.then(|| file.version.clone());
         let object = Self { bytes: file.bytes, version, place, failure: OnceLock::new(), position: 0.into() };
@@ -109,7 +115,11 @@ impl Object {
                 let options =
                     GetOptions::new().with_range(Some(range.clone())).with_if_match(self.version.clone());
                 let fetch = || wait(async { store.get_opts(key, options).await?.bytes().await });
-                let held = blocks.try_get_with(range, || fetch().map_err(failure));
+                let failed = |error| match error {
+                    object_store::Error::NotFound { .. } => gone(),
+                    error => failure(error),
+                };
+                let held = blocks.try_get_with(range, || fetch().map_err(failed));
                 let held = held.map_err(Arc::unwrap_or_clone)?;
                 let mut rest = held.get((offset - start) as usize..).filter(|rest| !rest.is_empty());
                 Ok(rest.as_mut().ok_or_else(changed)?.read(&mut buffer[..wanted])?)

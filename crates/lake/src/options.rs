@@ -7,8 +7,8 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
 use serde::{Deserialize, Serialize};
 
-use crate::UNFORESEEN;
 use crate::reading::find;
+use crate::{Findings, UNFORESEEN};
 
 use crate::read::nested::{UUID, logical_type};
 
@@ -75,6 +75,14 @@ pub struct Options {
     #[arg(skip)]
     #[serde(default)]
     pub(crate) spared: Vec<(String, String)>,
+    /// Refuse a file that looks like another format, as `read_parquet` does in a query
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    pub only_format: Option<Format>,
+    /// What the table's earlier loads found. Only the survey needs it.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub earlier: Findings,
 }
 
 /// What settles a CSV or JSON file that could be read in more than one way.
@@ -228,7 +236,8 @@ impl Options {
     }
 
     pub(crate) fn logical_type_of(&self, target: &str) -> Option<LogicalType> {
-        self.named_type(target).and_then(logical_type)
+        self.named_type(target)
+            .and_then(|named| logical_type(named).or((*named == JSON).then_some(LogicalType::Json)))
     }
 
     pub(crate) fn is_named_json(&self, target: &str) -> bool {

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::list::Declared;
 use crate::options::is_inside;
-use crate::read::notation::Notation;
+use crate::read::notation::{Decimals, Notation};
 use crate::read::values;
+use crate::survey::Guess;
 use crate::{File, Options, UNFORESEEN};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +28,21 @@ pub struct Reading {
     pub(crate) declared: Option<Vec<Declared>>,
     /// For the fields of CSV that has no header.
     pub(crate) field_names: Vec<String>,
+    #[serde(default)]
+    pub(crate) stage: Stage,
+    /// Whether the files of CSV that were looked at have semicolons, if they agree in that.
+    #[serde(default)]
+    pub(crate) has_semicolons: Option<bool>,
+}
+
+/// How much of the files has been judged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    Sampled,
+    /// Every row is being looked at.
+    Surveying,
+    #[default]
+    Surveyed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +55,8 @@ pub(crate) struct Column {
     pub nulls: Vec<String>,
     #[serde(default)]
     pub notation: Notation,
+    #[serde(default)]
+    pub guess: Guess,
 }
 
 impl Column {
@@ -64,6 +82,26 @@ impl Reading {
     /// The columns of every batch.
     pub fn schema(&self) -> SchemaRef {
         schema_of(&self.columns[..self.stored.min(self.columns.len())])
+    }
+
+    /// For one file of CSV. If its delimiter is not that of the sample, then nor need its decimal separator be.
+    pub(crate) fn for_delimiter(self: &Arc<Self>, delimiter: u8) -> Arc<Self> {
+        let mut reading = self.clone();
+        if self.stage == Stage::Sampled
+            && self.options.text.decimal.is_none()
+            && self.has_semicolons != Some(delimiter == b';')
+        {
+            Arc::make_mut(&mut reading)
+                .columns
+                .iter_mut()
+                .for_each(|it| it.notation.decimals = Decimals::Unknown);
+        }
+        reading
+    }
+
+    /// The type that a Delta or Iceberg table gives a column.
+    pub(crate) fn declared_type(&self, name: &str) -> Option<&DataType> {
+        self.declared.iter().flatten().find(|it| it.name == name).map(|it| &it.data_type)
     }
 
     pub(crate) fn filter(&self) -> Result<Option<Scalar>> {
@@ -152,7 +190,12 @@ impl Assembly {
         let mut constants = Vec::new();
         for (name, value) in &file.constants {
             let Some(at) = reading.column_for(name)? else { continue };
-            let column = &reading.columns[at];
+            let column = &mut reading.columns[at].clone();
+            // A table's log has one spelling, and the digits that it writes for a float are that float's.
+            if let Some(declared) = reading.declared_type(name).filter(|it| !it.is_string()) {
+                column.notation = Notation::default();
+                column.origin = if *declared == column.data_type { Origin::Named } else { column.origin };
+            }
             let value =
                 value.as_deref().map(|it| if column.data_type.is_numeric() { unpadded(it) } else { it });
             let parsed = values::parse(std::iter::once(value), column);

@@ -23,12 +23,12 @@ use super::connection::Client;
 use super::load;
 use super::update::Query;
 
-/// DuckDB's functions that mean the same as a bare pattern.
+/// DuckDB's functions that take a pattern. The second word of each is the format that its files must have.
 const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_json", "read_json_auto"];
 
 const OPTIONS_ADVICE: &str = "A query takes the flags of `ballpark load` as options, as in read_csv('a.csv', dates = 'dmy', skip_lines = 2)";
 /// Raise this when the same file comes to give other rows or types, so that the tables that were kept are loaded again.
-const READER_VERSION: u64 = 1;
+const READER_VERSION: u64 = 2;
 
 /// Returns the SQL with a table in the place of each pattern. The rest stays as it was written.
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
@@ -177,7 +177,9 @@ impl Patterns<'_> {
             Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path))), options @ ..])
                 if let ast::Value::SingleQuotedString(number) = &path.value =>
             {
-                let flags: Result<_> = options.iter().map(|option| self.flag(option)).collect();
+                let format =
+                    name.value.to_lowercase().split('_').nth(1).map(|it| Ok(format!("--only-format={it}")));
+                let flags: Result<_> = options.iter().map(|option| self.flag(option)).chain(format).collect();
                 at(number).map(|pattern| Ok(Pattern { flags: flags?, ..pattern }))
             }
             Some(_) => Some(Err(bad_call(format!("{name} takes one pattern first")))),
@@ -249,8 +251,11 @@ impl Files {
             bad_call(error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "))
         })?;
         let absolute = std::path::absolute(pattern)?;
-        let matches =
-            glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
+        // As in a load, a folder that is there means itself, whatever is in its name.
+        let (whole, folder) = (absolute.to_string_lossy(), absolute.ancestors().find(|it| it.is_dir()));
+        let (folder, rest) = whole.split_at(folder.map_or(0, |it| it.to_string_lossy().len()));
+        let matches = glob::glob(&(glob::Pattern::escape(folder) + rest))
+            .map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
         if !absolute.exists() && matches?.next().is_none() {
             return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }

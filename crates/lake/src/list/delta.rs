@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::Field;
 use ballpark_error::{Error, Result};
-use delta_kernel::Snapshot;
 use delta_kernel::engine::arrow_conversion::TryFromKernel;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::table_features::{ColumnMappingMode, TableFeature};
+use delta_kernel::{KernelError, Snapshot};
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use itertools::Itertools;
 use object_store::ObjectStore;
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{Declared, File, Listing, STAMP_MARK, folder};
 use crate::bad_file;
-use crate::store::{is_remote, split, store_of, without_secrets};
+use crate::store::{failure, is_remote, split, store_of, without_secrets};
 
 /// A log has the first until it is shortened, and by then the second.
 pub const FIRST_FILES: [&str; 2] = ["00000000000000000000.json", "_last_checkpoint"];
@@ -32,9 +32,11 @@ pub fn is_at(place: &str) -> Result<bool> {
 
 pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let (store, folder) = root_of(place)?;
+    // The path of a deletion vector is decoded just once, and may be absolute.
+    let plain_engine = DefaultEngineBuilder::new(store.clone()).build();
     let (store, root) = without_escapes(store, &folder)?;
     let engine = DefaultEngineBuilder::new(store).build();
-    let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(unreadable)?;
+    let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(failed)?;
     // The kernel asks only that the commits have no gap.
     let log = snapshot.log_segment();
     if log.checkpoint_version.is_none()
@@ -58,10 +60,6 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         }
         let id = field.metadata().get("delta.columnMapping.id").and_then(|id| id.parse().ok());
         listing.fields.extend(id.filter(|_| is_mapped).map(|id| (id, field.name().clone())));
-        // Files that were loaded before mapping was turned on know of no ids. They see only this, of any column that is new or renamed.
-        if physical.is_some_and(|physical| physical != field.name()) {
-            listing.fields.insert(0, String::new());
-        }
         declared.push(Declared {
             name: field.name().clone(),
             data_type: field.data_type().clone(),
@@ -73,9 +71,14 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         });
     }
 
+    // Files that were loaded before mapping was turned on know of no ids, and see only this.
+    if is_mapped && has_lost_a_name(&snapshot, &declared) {
+        listing.fields.insert(0, String::new());
+    }
+
     let mut found: Vec<ScanFile> = Vec::new();
-    for files in scan.scan_metadata(&engine).map_err(unreadable)? {
-        found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(unreadable)?;
+    for files in scan.scan_metadata(&engine).map_err(failed)? {
+        found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(failed)?;
     }
     let partition_names = snapshot.table_configuration().metadata().partition_columns();
     let is_partition =
@@ -83,7 +86,8 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let partitioning = declared.iter().filter(is_partition).collect_vec();
     let mut files = Vec::new();
     for ScanFile { path, size, modification_time, dv_info, partition_values, .. } in found {
-        let mut deleted = dv_info.get_row_indexes(&engine, &root).map_err(unreadable)?.unwrap_or_default();
+        let mut deleted =
+            dv_info.get_row_indexes(&plain_engine, &folder).map_err(failed)?.unwrap_or_default();
         deleted.sort_unstable();
         let mut marks = Xxh3::new();
         deleted.iter().for_each(|row| marks.update(&row.to_le_bytes()));
@@ -104,7 +108,18 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     }
     listing.notes.push(format!("{place} is a Delta table, at version {}.", snapshot.version()));
     listing.declared = Some(declared);
+    // Like the places of its files, this has no `..` in it.
+    listing.table_folder =
+        Some(place_of(&folder.join(".").map_err(unreadable)?)?.trim_end_matches('/').into());
     listing.add_of_table(place, files)
+}
+
+/// Whether a column has been dropped, or one from before mapping was turned on has been renamed. Later ones are called `col-` in files.
+fn has_lost_a_name(snapshot: &Snapshot, columns: &[Declared]) -> bool {
+    let settings = snapshot.table_configuration().metadata().configuration();
+    let ever_had = settings.get("delta.columnMapping.maxColumnId").and_then(|id| id.parse().ok());
+    ever_had > Some(columns.len())
+        || columns.iter().any(|it| it.name_in_files != it.name && !it.name_in_files.starts_with("col-"))
 }
 
 /// Spark takes the mode in any case of letters, while the kernel takes all but lower case for no mapping.
@@ -158,6 +173,14 @@ fn place_of(url: &Url) -> Result<String> {
     } else {
         format!("{}://{}{path}", url.scheme(), url.authority())
     })
+}
+
+fn failed(error: KernelError) -> Error {
+    match error {
+        KernelError::Backtraced { source, .. } => failed(*source),
+        KernelError::ObjectStore(error) => failure(error).during("its Delta log cannot be read"),
+        error => unreadable(error),
+    }
 }
 
 fn unreadable(error: impl ToString) -> Error {

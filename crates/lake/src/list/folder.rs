@@ -1,6 +1,6 @@
 //! Files, folders and patterns, alike on this machine and in an object store.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -8,11 +8,13 @@ use std::path::Path;
 use ballpark_error::Result;
 use futures::{StreamExt, TryStreamExt};
 use glob::{MatchOptions, Pattern};
+use itertools::Itertools;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
+use super::partitions_of;
 use crate::object::local_version;
 use crate::odd_keys::is_odd;
-use crate::store::{failure, is_remote, split, store_of, wait};
+use crate::store::{failure, if_readable, is_remote, split, store_of, wait};
 use crate::{File, bad_file};
 
 /// Links can make a circle of folders.
@@ -30,8 +32,7 @@ pub fn find(place: &str) -> Result<Found> {
     let mut pattern = place.find(['*', '?', '[']).and_then(|at| place[..at].rfind('/'));
     // A folder that is there means itself, whatever is in its name.
     while let Some(next) = pattern.and_then(|at| Some(at + 1 + place[at + 1..].find('/')?))
-        && !is_remote(place)
-        && Path::new(&place[..next]).is_dir()
+        && is_folder(&place[..next])?
     {
         pattern = place[next..].find(['*', '?', '[']).and_then(|at| place[..next + at].rfind('/'));
     }
@@ -54,12 +55,24 @@ pub fn find(place: &str) -> Result<Found> {
         (Ok(object), _) if object.size > 0 => Ok(Found::File(remote(split(place)?.0, object))),
         (_, Some(pattern)) => Ok(if has_files(place)? { Found::Folder } else { pattern }),
         (Ok(_) | Err(object_store::Error::NotFound { .. }), None) => Ok(Found::Folder),
-        (Err(error), None) => Err(failure(error)),
+        (Err(error), None) => match failure(error) {
+            // Rights to all that lies under `in/` do not cover the name `in`.
+            error if !error.is_transient() && is_folder(place)? => Ok(Found::Folder),
+            error => Err(error),
+        },
     }
 }
 
+fn is_folder(place: &str) -> Result<bool> {
+    Ok(if is_remote(place) {
+        if_readable(has_files(place))? == Some(true)
+    } else {
+        Path::new(place).is_dir()
+    })
+}
+
 /// The files under a folder that match the pattern, or lie in a folder that does. As in Spark and Hive, a name that starts
-/// with `_` or `.` is that of a marker or of unfinished work, unless it names a partition. Any folder that is seen to
+/// with `_` or `.` is that of a marker or of unfinished work, unless it is a partition's folder. Any folder that is seen to
 /// have the log of a table is added to `logged`.
 pub fn matching(
     folder: &str,
@@ -114,32 +127,36 @@ fn matches(pattern: Option<&Pattern>, path: &str) -> bool {
 }
 
 fn is_hidden(path: &str) -> bool {
-    path.split('/').any(|name| name.starts_with('.') || (name.starts_with('_') && !name.contains('=')))
+    path.rsplit('/').enumerate().any(|(height, name)| is_hidden_name(name, height > 0))
 }
 
-/// Links may lead to one file by several paths. The one with no link in it is kept, or else the first.
-pub fn once_each(folder: &str, files: Vec<File>, notes: &mut Vec<String>) -> Vec<File> {
+fn is_hidden_name(name: &str, is_folder: bool) -> bool {
+    name.starts_with('.') || name.starts_with('_') && !(is_folder && name.contains('='))
+}
+
+/// Links may lead to one file by several paths. The one with no link in it is kept, or else the first. But in another
+/// partition the same bytes are other rows, as when DVC or git-annex keeps equal files once.
+pub fn once_each(folder: &str, mut files: Vec<File>, notes: &mut Vec<String>) -> Vec<File> {
     let real = |place: &str| fs::canonicalize(place).unwrap_or_else(|_| place.into());
-    let (root, targets) =
-        (real(&format!("{folder}/")), Vec::from_iter(files.iter().map(|file| real(&file.place))));
-    let mut kept = HashMap::new();
-    for (at, (file, target)) in files.iter().zip(&targets).enumerate() {
-        if !kept.contains_key(target)
-            || *target == root.join(file.place[folder.len()..].trim_start_matches('/'))
-        {
-            kept.insert(target, at);
+    let (root, mut spare) = (real(&format!("{folder}/")), HashSet::new());
+    for (target, mut places) in files.iter().map(|file| &file.place).unique().into_group_map_by(|it| real(it))
+    {
+        places.sort_by_key(|place| target != root.join(place[folder.len()..].trim_start_matches('/')));
+        let mut paths =
+            places.into_iter().map(|place| (place, partitions_of(place).unzip::<_, _, Vec<_>, Vec<_>>()));
+        let Some((_, (columns, values))) = paths.next() else { continue };
+        let mut partitions = HashSet::from([values]);
+        for (place, (its_columns, values)) in paths {
+            if its_columns != columns || !partitions.insert(values) {
+                spare.insert(place.clone());
+            }
         }
     }
-    let is_kept: Vec<_> =
-        files.iter().zip(&targets).map(|(file, it)| files[kept[it]].place == file.place).collect();
-    let is_kept = |at: usize| is_kept[at];
-    if let Some(at) = (0..files.len()).find(|&at| !is_kept(at)) {
-        notes.push(format!(
-            "Links to files that are loaded anyway are left out, such as {}.",
-            files[at].place
-        ));
+    if let Some(link) = spare.iter().min() {
+        notes.push(format!("Links to files that are loaded anyway are left out, such as {link}."));
     }
-    files.into_iter().enumerate().filter_map(|(at, file)| is_kept(at).then_some(file)).collect()
+    files.retain(|file| !spare.contains(&file.place));
+    files
 }
 
 pub fn has_files(folder: &str) -> Result<bool> {
@@ -187,7 +204,7 @@ fn under(folder: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<File>> {
     wait(objects.map_ok(|object| remote(bucket, object)).try_collect()).map_err(failure)
 }
 
-/// A folder that cannot be read is an error, since its rows would be missed.
+/// A folder that cannot be read is an error, since its rows would be missed. Nothing that is hidden has any.
 fn walk(folder: &Path, depth: usize, is_wanted: &dyn Fn(&str) -> bool, files: &mut Vec<File>) -> Result<()> {
     let unreadable = |path: &Path, error| bad_file(error).during(path.display());
     if depth > MOST_DEPTH {
@@ -195,16 +212,27 @@ fn walk(folder: &Path, depth: usize, is_wanted: &dyn Fn(&str) -> bool, files: &m
     }
     for entry in fs::read_dir(folder).map_err(|error| unreadable(folder, error))? {
         let path = entry.map_err(|error| unreadable(folder, error))?.path();
-        match fs::metadata(&path) {
-            _ if !is_wanted(&path.to_string_lossy()) => {}
-            Ok(metadata) if metadata.is_dir() => walk(&path, depth + 1, is_wanted, files)?,
-            Ok(metadata) => {
-                let misnamed = || bad_file("its name is not UTF-8; rename it").during(path.display());
-                files.push(local(path.to_str().ok_or_else(misnamed)?.into(), &metadata));
+        if !is_wanted(&path.to_string_lossy()) {
+            continue;
+        }
+        let metadata = fs::metadata(&path);
+        let is_folder = metadata.as_ref().is_ok_and(fs::Metadata::is_dir);
+        let is_hidden = is_hidden_name(&path.file_name().unwrap_or_default().to_string_lossy(), is_folder);
+        let outcome = match (metadata, path.to_str()) {
+            // Its errors are passed over, so none would end a circle.
+            _ if is_hidden && path.is_symlink() => Ok(()),
+            _ if is_folder => walk(&path, depth + 1, is_wanted, files),
+            (Ok(metadata), Some(place)) => {
+                files.push(local(place.into(), &metadata));
+                Ok(())
             }
+            (Ok(_), None) => Err(bad_file("its name is not UTF-8; rename it").during(path.display())),
             // A writer has just renamed it.
-            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {}
-            Err(error) => return Err(unreadable(&path, error)),
+            (Err(error), _) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(()),
+            (Err(error), _) => Err(unreadable(&path, error)),
+        };
+        if !is_hidden {
+            outcome?;
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ mod enclosing;
 mod folder;
 mod iceberg;
 mod stream;
+mod version;
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
@@ -15,22 +16,18 @@ use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::folder::Found;
+use self::version::STAMP_MARK;
+pub(crate) use self::version::VERSION_MARK;
 use crate::deleted::DeletedRows;
 use crate::name_mapping::MappedField;
-use crate::store::{is_remote, is_same_bucket, without_secrets};
-use crate::{Options, bad_file};
+use crate::store::{canonical, is_remote, is_same_bucket, without_secrets};
+use crate::{Findings, Options, bad_file};
 
 const MOST_RANGES: u64 = 1024;
 /// A group of files is described in one request, and a coordinator takes none over 64 MiB.
 const ENOUGH_DESCRIPTION_BYTES: usize = 24 << 20;
-/// Comes before the part of a version that earlier releases did not record.
-pub(crate) const VERSION_MARK: char = '@';
-/// Comes before the last part of the version of a table's file, which tells it from an earlier file of its name and size.
-/// Earlier releases did not record that either.
-const STAMP_MARK: char = '#';
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -54,6 +51,9 @@ pub struct File {
     pub deleted: DeletedRows,
     /// Read only the row groups that start within these bytes. Text has one, which starts at 0.
     pub range: Option<Range<u64>>,
+    /// Those of its load, if it is the one that they are recorded with.
+    #[serde(default)]
+    pub findings: Findings,
 }
 
 /// A column as a Delta or Iceberg table declares it. Files may lack it, or have it under an older name.
@@ -76,8 +76,8 @@ pub struct Listing {
     pub files: Vec<File>,
     /// What the user should be told.
     pub notes: Vec<String>,
-    /// The folder of an Iceberg table, which its source need not name.
-    pub table_folder: Option<String>,
+    /// The folder of a Delta or Iceberg table, which its source need not name.
+    table_folder: Option<String>,
     pub(crate) declared: Option<Vec<Declared>>,
     /// The name of each of a table's fields, by an id that it keeps for life.
     fields: BTreeMap<i32, String>,
@@ -96,7 +96,7 @@ impl File {
 
     /// By name, as the catalog keeps them.
     pub fn versions(files: &[Self]) -> BTreeMap<String, String> {
-        files.iter().map(|file| (file.name().into(), file.version.clone())).collect()
+        files.iter().map(|file| (file.name().into(), file.findings.after(&file.version))).collect()
     }
 
     /// Pieces of about so many bytes that together have its rows, so that several workers can read one large file.
@@ -188,49 +188,13 @@ impl Listing {
         self.declared.is_some()
     }
 
-    /// Whether one of its folders or patterns would have a file of this name, if it were there.
-    pub fn would_have(&self, name: &str) -> bool {
-        self.searched.iter().any(|(folder, pattern)| folder::would_match(folder, pattern.as_deref(), name))
-    }
-
-    /// Whether one of its files has the rows that it had at a `recorded` version.
-    pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
-        let (version, recorded) = match (version.split_once(STAMP_MARK), recorded.split_once(STAMP_MARK)) {
-            (Some((version, _)), None) if self.is_table() => (version, recorded),
-            (Some((version, now)), Some((recorded, then))) if now == then => (version, recorded),
-            _ => (version, recorded),
-        };
-        match (version.split_once(VERSION_MARK), recorded.split_once(VERSION_MARK)) {
-            (Some((file, _)), None) => file == recorded,
-            (Some((file, _)), Some((then, fields))) if self.is_table() => {
-                let last = fields.split_once('-').and_then(|(last, _)| last.parse().ok());
-                file == then && last.is_some_and(|last| self.version_of_fields(last) == fields)
-            }
-            _ => version == recorded,
-        }
-    }
-
-    /// Differs whenever any of its rows or columns may.
-    pub fn version(&self) -> u64 {
-        xxh3_64(format!("{:?} {:?}", File::versions(&self.files), self.declared).as_bytes())
-    }
-
-    /// A field that is renamed or dropped changes what a file's rows are. One that is added later has a higher id, and does not.
-    fn version_of_fields(&self, last: i32) -> String {
-        format!(
-            "{last}-{:x}",
-            xxh3_64(format!("{:?}", Vec::from_iter(self.fields.range(..=last))).as_bytes())
-        )
-    }
-
     /// Takes the files that a table's log names. `root` is the table's folder.
     fn add_of_table(&mut self, root: &str, mut files: Vec<File>) -> Result<()> {
-        let fields = self.version_of_fields(self.fields.keys().next_back().copied().unwrap_or(0));
         for file in &mut files {
             require_same_store(root, &file.place)?;
-            let at = file.version.find(STAMP_MARK).unwrap_or(file.version.len());
-            file.version.insert_str(at, &format!("{VERSION_MARK}{fields}"));
+            file.place = canonical(&file.place);
         }
+        self.mark_as_the_tables(&mut files);
         let is_inside =
             |place: &str| without_scheme(place).starts_with(&format!("{}/", without_scheme(root)));
         if let Some(file) = files.iter().find(|file| !is_inside(&file.place) || file.place.contains("/../")) {
@@ -255,7 +219,7 @@ impl Listing {
                 return iceberg::list_by_catalog(&source["iceberg+".len()..], self);
             }
             Some(("file", path)) => absolute(path)?,
-            Some(_) if is_remote(source) => source.into(),
+            Some(_) if is_remote(source) => canonical(source),
             Some(_) => {
                 return Err(bad_file("only s3://, gs://, az://, https:// and iceberg+https:// can be read"));
             }
@@ -281,6 +245,10 @@ impl Listing {
                 return iceberg::list_by_hint(place, self);
             }
             Found::Folder => self.search(place.into(), None)?,
+            // As in a shell, it matches only folders.
+            Found::Pattern(base, pattern) if source.ends_with('/') => {
+                self.search(base, Some(pattern + "/*"))?
+            }
             Found::Pattern(base, pattern) => self.search(base, Some(pattern))?,
             Found::File(file) => vec![file],
         };
@@ -322,8 +290,17 @@ fn name_constants(file: &mut File) -> Result<()> {
         let decoded = percent_decode_str(text).decode_utf8().map(String::from);
         decoded.map_err(|_| bad_file(format!("the folder {text} is not named in UTF-8; rename it")))
     };
-    let (mut constants, mut folders) = (Vec::new(), Vec::new());
-    for folder in parent(file.name()).unwrap_or_default().split('/') {
+    let constant = |(name, value)| -> Result<_> {
+        Ok((decoded(name)?, (value != "__HIVE_DEFAULT_PARTITION__").then(|| decoded(value)).transpose()?))
+    };
+    file.constants = partitions_of(file.name()).map(constant).try_collect()?;
+    Ok(())
+}
+
+/// The name and the value in each such folder above a file.
+fn partitions_of(place: &str) -> impl Iterator<Item = (&str, &str)> {
+    let mut folders = Vec::new();
+    for folder in parent(place).unwrap_or_default().split('/') {
         match folder {
             "" | "." => {}
             // The file is not under a folder that its path leaves again.
@@ -331,12 +308,5 @@ fn name_constants(file: &mut File) -> Result<()> {
             _ => folders.push(folder),
         }
     }
-    for (name, value) in folders.into_iter().filter_map(|it| it.split_once('=')) {
-        let is_null = value == "__HIVE_DEFAULT_PARTITION__";
-        if !name.is_empty() {
-            constants.push((decoded(name)?, (!is_null).then(|| decoded(value)).transpose()?));
-        }
-    }
-    file.constants = constants;
-    Ok(())
+    folders.into_iter().filter_map(|it| it.split_once('=')).filter(|(name, _)| !name.is_empty())
 }

@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 
 use super::sniff::{NOT_UTF8, Text, skip_line, unread};
 use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
-use crate::reading::{Assembly, Column};
+use crate::reading::{Assembly, Column, Origin};
 use crate::{Reading, bad_file};
 
 /// Deeper objects stay JSON.
@@ -41,6 +41,10 @@ pub struct ObjectCutter {
 impl ObjectCutter {
     pub fn new(file: Text) -> Self {
         Self { file, next_row: 1, in_array: false }
+    }
+
+    pub fn has_ended(&mut self) -> Result<bool> {
+        Ok(unread(&mut self.file)?.is_empty())
     }
 
     pub fn next_batch(&mut self) -> Result<Option<Objects>> {
@@ -143,11 +147,21 @@ impl Cell<'_> {
 /// By name, each column's cell in every row.
 pub type Cells<'a> = IndexMap<String, Vec<Option<Cell<'a>>>>;
 
+pub struct Flattened<'a> {
+    pub cells: Cells<'a>,
+    /// For each of those columns, how much of its name is that of its outermost field. A key may have a dot in it.
+    pub outermost: Vec<usize>,
+    /// The fields that were `{}`, and so gave no cell.
+    pub empty: IndexSet<String>,
+}
+
 impl Objects {
-    /// `keeps_whole` says which objects are not to be flattened. With the cells come the fields that were `{}`, and so gave none.
-    pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<(Cells<'_>, IndexSet<String>)> {
+    /// `keeps_whole` says which objects are not to be flattened.
+    pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<Flattened<'_>> {
         let mut flattening = Flattening {
             cells: Cells::new(),
+            outermost: Vec::new(),
+            key_bytes: 0,
             empty: IndexSet::new(),
             name: String::new(),
             row: 0,
@@ -160,14 +174,19 @@ impl Objects {
             added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
         }
         flattening.cells.values_mut().for_each(|cells| cells.resize(self.ends.len(), None));
-        Ok((flattening.cells, flattening.empty))
+        Ok(Flattened { cells: flattening.cells, outermost: flattening.outermost, empty: flattening.empty })
     }
 }
 
 pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let reading: &Reading = &assembly.reading;
     // A field may hold an object in some rows and a plain value in others. It then has columns for both.
-    let (mut cells, _) = objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
+    let Flattened { mut cells, outermost, .. } =
+        objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
+    let filled = cells.iter().zip(outermost).filter(|((_, cells), _)| cells.iter().any(Option::is_some));
+    reading
+        .options
+        .require_spared(&Vec::from_iter(filled.map(|((name, _), outermost)| (name, outermost))))?;
     cells.retain(|_, cells| cells.iter().any(Option::is_some));
     let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
     let columns =
@@ -179,13 +198,30 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
             // Whichever notation the strings have, a number of JSON has a decimal point.
             let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
             let parsed = values::parse_some_plain(values, column, is_plain);
-            Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?))
+            let parsed = parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?;
+            check_guess(cells, column).map(|()| (at, parsed))
         });
     assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())
 }
 
+fn check_guess(cells: &[Option<Cell>], column: &Column) -> Result<()> {
+    let texts = |are_strings| {
+        cells.iter().flatten().filter(move |it| it.is_string == are_strings).map(|it| &*it.text)
+    };
+    if column.origin == Origin::Unseen
+        && let Some(nested) = texts(false).find(|it| it.starts_with(['[', '{']) && *it != "{}")
+    {
+        return Err(column.doubt(nested));
+    }
+    column.check_values(cells.iter().flatten().map(|it| &*it.text))?;
+    column.check_strings(texts(true))
+}
+
 struct Flattening<'a, 'b> {
     cells: Cells<'a>,
+    outermost: Vec<usize>,
+    /// Of the outermost field at hand.
+    key_bytes: usize,
     empty: IndexSet<String>,
     /// Of the field at hand.
     name: String,
@@ -204,6 +240,7 @@ impl<'a> Flattening<'a, '_> {
         for (Unescaped(key), value) in members {
             self.name.truncate(outer);
             self.name.extend([if depth > 0 { "." } else { "" }, &key]);
+            self.key_bytes = if depth == 0 { key.len() } else { self.key_bytes };
             let cell = match value.get() {
                 object
                     if object.starts_with('{') && depth < MOST_DEPTH && !(self.keeps_whole)(&self.name) =>
@@ -237,6 +274,7 @@ impl<'a> Flattening<'a, '_> {
                 return Err(bad_file(format!("its fields make over {MOST_COLUMNS} columns; {advice}")));
             }
         };
+        self.outermost.resize(self.cells.len(), self.key_bytes);
         let cells = &mut self.cells[at];
         if cells.len() > self.row {
             return Err(bad_file(format!("it has the field {name:?} twice")));

@@ -80,11 +80,15 @@ impl Reading {
         let object = Object::open(file, if is_later_range { GLANCING_BLOCK } else { READING_BLOCK })
             .map_err(|error| error.during(file.name()))?;
         let source = guarded(file.name(), &object, || {
-            let assembly = Arc::new(Assembly::new(self, file)?);
+            let assembly = |reading| Assembly::new(reading, file).map(Arc::new);
             Ok(match sniff::open(file, &object, self)? {
-                Opened::Parquet(parquet) => Source::Parquet(Box::new(parquet.batches(file, assembly)?)),
+                Opened::Parquet(parquet) => {
+                    Source::Parquet(Box::new(parquet.batches(file, assembly(self)?)?))
+                }
                 _ if is_later_range => Source::Text(Box::new(std::iter::empty())),
+                Opened::Empty => Source::Text(Box::new(std::iter::empty())),
                 Opened::Csv(mut reader) => {
+                    let assembly = Assembly::new(&self.for_delimiter(reader.dialect.delimiter), file)?;
                     self.options
                         .require_spared(&Vec::from_iter(reader.names.iter().map(|it| (it, it.len()))))?;
                     let bound = self.bind_all(&reader.names, file)?;
@@ -92,6 +96,7 @@ impl Reading {
                     Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }
                 Opened::Json(mut reader) => {
+                    let assembly = assembly(self)?;
                     let parse = move |objects| json::parse(&objects, &assembly);
                     Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }

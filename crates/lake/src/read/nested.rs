@@ -116,6 +116,7 @@ impl Leaf {
 
     /// Whether its type is one that can go into the column. Some values still may not.
     pub fn require_fit(&self, column: &Column) -> Result<()> {
+        column.check_leaf(self)?;
         let (name, to) = (&column.name, &column.data_type);
         // Whoever names a type of number for a disguised column has asked for the bare numbers.
         let is_asked = column.origin == Origin::Named

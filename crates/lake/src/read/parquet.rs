@@ -357,6 +357,10 @@ fn in_safer_types(footer: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
                 {
                     DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
                 }
+                // It would look for a length before each of these, which Parquet does not store.
+                (DataType::Dictionary(_, values), _) if matches!(**values, DataType::FixedSizeBinary(_)) => {
+                    values.as_ref().clone()
+                }
                 (DataType::Utf8 | DataType::LargeUtf8, _) => DataType::Utf8View,
                 _ => leaf.clone(),
             },

@@ -35,13 +35,18 @@ pub enum Opened {
     Parquet(ParquetFile),
     Csv(Box<RecordReader>),
     Json(ObjectCutter),
+    /// Nothing but line ends, once it is unpacked.
+    Empty,
 }
 
 pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
     let raw = start_of(object.reader(0))?;
     let (stream, is_packed): (Box<dyn Read + Send>, _) = match raw[..] {
         [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))), true),
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => (Box::new(zstd::Decoder::new(object.reader(0))?), true),
+        // The second is a frame to be skipped, with which pzstd begins.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            (Box::new(zstd::Decoder::new(object.reader(0))?), true)
+        }
         _ => (Box::new(object.reader(0)), false),
     };
     let mut stream = as_utf8(stream, reading.options.text.encoding.as_deref()).map_err(cut_short)?;
@@ -51,11 +56,18 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
     let name = [".gz", ".zst", ".zstd"].iter().find_map(|end| name.strip_suffix(end)).unwrap_or(&name);
     let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
     let format = reading.options.format.map_or_else(|| format_of(text, extension), Ok)?;
+    if let Some(wanted) = reading.options.only_format.filter(|wanted| *wanted != format) {
+        let [format, wanted] = [format, wanted].map(|it| format!("{it:?}").to_lowercase());
+        return Err(bad_file(format!(
+            "it is a {format} file; name only those of {wanted}, with a pattern such as '*.{wanted}'"
+        )));
+    }
     let rest = || rejoined(text, stream);
     match format {
         Format::Parquet if is_packed => Err(bad_file("it is Parquet inside gzip or zstd; unpack it first")),
         Format::Parquet => Ok(Opened::Parquet(ParquetFile::open(object, file, reading)?)),
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
+        Format::Csv if text.trim_ascii().is_empty() && (text.len() as u64) < START_BYTES => Ok(Opened::Empty),
         Format::Csv => {
             let reader = RecordReader::new(rest(), reading)?;
             let is_word = |name: &str| name.chars().all(|it| it.is_alphanumeric() || it == '_');
@@ -90,7 +102,8 @@ fn format_of(start: &[u8], extension: &str) -> Result<Format> {
     let mut marks = start.iter().filter(|byte| !byte.is_ascii_whitespace());
     let is_json =
         matches!((marks.next(), marks.next()), (Some(b'{'), Some(b'"' | b'}')) | (Some(b'['), Some(b'{')));
-    if let Some((_, kind)) = OTHER_KINDS.iter().find(|(magic, _)| start.starts_with(magic)) {
+    if let Some((_, kind)) = OTHER_KINDS.iter().find(|(magic, _)| start.trim_ascii_start().starts_with(magic))
+    {
         return Err(bad_file(format!("it is {kind}; only Parquet, CSV and JSON can be loaded")));
     }
     Ok(match extension {

@@ -28,6 +28,12 @@ pub const PERCENT_ADVICE: &str =
 pub const UNITS_ADVICE: &str =
     ". If that row of CSV has units, give --skip-after-header 1, and if it is the header, --skip-lines 1";
 
+pub fn span_advice(column: &str) -> String {
+    format!(
+        "give --type {column}=VARCHAR if it is a span of time, or --type {column}=TIMESTAMP if it ends in an offset from UTC"
+    )
+}
+
 /// The first value that does not fit its column.
 pub struct Misfit {
     index: usize,
@@ -74,6 +80,7 @@ fn notation_advice(value: &str, Column { name, data_type, notation, .. }: &Colum
         Amount::parse(value, DecimalMark::Point).or_else(|| Amount::parse(value, DecimalMark::Comma));
     if data_type.is_temporal() && notation.date(value).is_none() {
         return match WrittenDate::parse(value) {
+            Some(date) if date.may_be_span => Some(span_advice(name)),
             Some(_) => Some(format!("a column's dates must all be in one order, so {DATES_ADVICE}")),
             None => {
                 amount.map(|_| "if it is a spreadsheet's serial number of a day, give --dates serial".into())

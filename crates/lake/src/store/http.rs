@@ -9,14 +9,12 @@ use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
-use reqwest::header::ETAG;
+use reqwest::header::{ETAG, LOCATION};
 use reqwest::{Method, StatusCode};
-use tower_http::follow_redirect::RequestUri;
-use url::Url;
 
 use super::aws::Profile;
+use super::client::following_no_redirect;
 use super::retry::{is_busy, pauses};
 use crate::odd_keys;
 
@@ -45,7 +43,8 @@ impl std::error::Error for ListingRefused {}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
+        let client = HttpClient::new(following_no_redirect(options).map_err(unusable)?);
         Ok(HttpClient::new(Service { client, profile: self.profile.clone() }))
     }
 }
@@ -76,12 +75,10 @@ impl HttpService for Service {
 
 impl Service {
     async fn attempt(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Url::parse(&request.uri().to_string());
         let is_download = request.method() == Method::GET && !is_listing(&request);
+        let is_write = [Method::PUT, Method::POST].contains(request.method());
         let reply = self.client.execute(request).await?;
-        // A redirect can lead to any place, allowed or not. The stores' client cannot be told to follow none, so what it
-        // brings back from elsewhere is dropped unread.
-        if reply.extensions().get().is_some_and(|RequestUri(from)| Url::parse(&from.to_string()) != asked) {
+        if reply.status().is_redirection() && reply.headers().contains_key(LOCATION) {
             let mut refusal =
                 HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
             *refusal.status_mut() = StatusCode::FORBIDDEN;
@@ -96,12 +93,19 @@ impl Service {
             HttpErrorKind::Timeout => error,
             _ => HttpError::new(HttpErrorKind::Interrupted, error),
         })?;
-        // S3 gives the status of a bad request to an upload that has hung.
-        if head.status == StatusCode::BAD_REQUEST
-            && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>")
-        {
-            head.status = StatusCode::REQUEST_TIMEOUT;
-        }
+        let has_code = |code: &str| String::from_utf8_lossy(&body).contains(&format!("<Code>{code}</Code>"));
+        head.status = match head.status {
+            // S3 gives the status of a bad request to an upload that has hung.
+            StatusCode::BAD_REQUEST if has_code("RequestTimeout") => StatusCode::REQUEST_TIMEOUT,
+            // It may also send the status of a write before it knows the outcome.
+            StatusCode::OK
+                if is_write
+                    && ["InternalError", "SlowDown", "ServiceUnavailable"].into_iter().any(has_code) =>
+            {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            status => status,
+        };
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 }

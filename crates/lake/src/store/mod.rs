@@ -4,6 +4,7 @@
 //! from the environment of the process that reads, and are never sent from one process to another.
 
 mod aws;
+mod client;
 mod http;
 mod retry;
 
@@ -12,6 +13,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
+use futures::StreamExt;
 use itertools::Itertools;
 use moka::sync::Cache;
 use object_store::azure::MicrosoftAzureBuilder;
@@ -36,13 +38,25 @@ pub fn is_remote(place: &str) -> bool {
     scheme == "gs" || S3.contains(&scheme) || AZURE.contains(&scheme)
 }
 
-/// Whether both lie in one bucket, however its scheme is spelled.
+/// The one spelling of a place in a store, by which its files are told apart. A bucket has several schemes, and a key may
+/// follow it after two slashes, as `"$BUCKET/$PREFIX"` gives it. Any other place stays as it is.
+pub fn canonical(place: &str) -> String {
+    let Some((scheme, rest)) = place.split_once("://").filter(|_| is_remote(place)) else {
+        return place.into();
+    };
+    let (bucket, key) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    let scheme = match scheme {
+        _ if S3.contains(&scheme) => "s3",
+        _ if !AZURE.contains(&scheme) => scheme,
+        // It names its account too.
+        _ if bucket.contains('@') => "abfss",
+        _ => "az",
+    };
+    format!("{scheme}://{bucket}{key:.1}{}", key.trim_start_matches('/'))
+}
+
 pub(crate) fn is_same_bucket(a: &str, b: &str) -> bool {
-    fn bucket(place: &str) -> Option<(bool, bool, &str)> {
-        let (scheme, name) = split(place).ok()?.0.split_once("://")?;
-        Some((S3.contains(&scheme), AZURE.contains(&scheme), name))
-    }
-    bucket(a).is_some() && bucket(a) == bucket(b)
+    matches!((split(a), split(b)), (Ok((a, _)), Ok((b, _))) if canonical(a) == canonical(b))
 }
 
 /// The places that an admin lets a cluster's nodes read. Only object stores can be among them, so that no user can make a
@@ -60,7 +74,7 @@ impl Places {
             self.0
                 .iter()
                 .flat_map(|it| split(it))
-                .any(|(allowed, prefix)| allowed == bucket && key.prefix_matches(&prefix))
+                .any(|(allowed, prefix)| is_same_bucket(allowed, bucket) && key.prefix_matches(&prefix))
         })
     }
 }
@@ -126,6 +140,14 @@ fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
 pub fn upload(place: &str, mut content: impl Read) -> Result<()> {
     use tokio::io::AsyncWriteExt;
     let (store, key) = store_of(place)?;
+    // An object with the name of a folder would hide its files from a load. A writer need not be allowed to list.
+    if place.ends_with('/') || key.is_root() || matches!(wait(store.list(Some(&key)).next()), Some(Ok(_))) {
+        let message = format!(
+            "{place} is a folder; name a file in it, such as {}/rows.parquet",
+            place.trim_end_matches('/')
+        );
+        return Err(Error::user("bad_request", message));
+    }
     let mut writer = BufWriter::new(store, key);
     let unreachable = |error| Error::transient("store_unreachable", without_secrets(error));
     let mut write = || {
@@ -182,6 +204,14 @@ pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
 
 pub(crate) fn changed() -> Error {
     Error::user("source_changed", "it changed while it was being loaded; load it once it is whole")
+}
+
+/// For a file that was there when it was listed.
+pub(crate) fn gone() -> Error {
+    Error::user(
+        "source_changed",
+        "there is no such object or file, though it was listed; was it just removed?",
+    )
 }
 
 /// A URL may carry a password, or a signature in its query, and a store's refusal may quote the whole request.

@@ -12,7 +12,7 @@ use super::kind::{Kind, Sighting, refusal};
 use super::names::{is_named_like_a_date, is_named_like_a_version};
 use crate::options::{DateStyle, DecimalMark, TextOptions};
 use crate::read::notation::{Decimals, LEDGER_SIDES, Notation, PERCENT};
-use crate::read::values::{DATES_ADVICE, DECIMAL_ADVICE, PERCENT_ADVICE, TIMESTAMP};
+use crate::read::values::{DATES_ADVICE, DECIMAL_ADVICE, PERCENT_ADVICE, TIMESTAMP, span_advice};
 
 /// What the flags say, and what all the columns of a load show together.
 pub struct Conventions<'a> {
@@ -24,9 +24,14 @@ pub struct Conventions<'a> {
 }
 
 impl<'a> Conventions<'a> {
-    pub fn new<'b>(columns: impl Iterator<Item = &'b Evidence> + Clone, options: &'a TextOptions) -> Self {
-        let has_semicolons = columns.clone().any(|it| it.numbers.has_semicolons);
+    /// Each column comes with whether a flag or the table makes it text.
+    pub fn new<'b>(
+        columns: impl Iterator<Item = (&'b Evidence, bool)> + Clone,
+        options: &'a TextOptions,
+    ) -> Self {
+        let has_semicolons = columns.clone().any(|(it, _)| it.numbers.has_semicolons);
         // What looks like a number among texts or codes shows nothing.
+        let columns = columns.filter(|(_, is_text)| !is_text).map(|(it, _)| it);
         let typed = columns.filter(|it| !it.has(Kind::Text) && it.numbers.maybe_codes.count < it.count());
         Self {
             options,
@@ -96,6 +101,7 @@ impl<'a> Conventions<'a> {
         name: &str,
         evidence: &Evidence,
         data_type: &DataType,
+        is_named: bool,
     ) -> Result<(Notation, String)> {
         let Evidence { numbers, dates, spaces, .. } = evidence;
         let own_order = orders_of(dates).next().map(|(order, _)| order);
@@ -105,6 +111,7 @@ impl<'a> Conventions<'a> {
             percent: self.options.percent,
             dates: self.options.dates.or(own_order).or(self.orders.iter().copied().exactly_one().ok()),
             has_short_years: self.options.dates.is_some(),
+            has_short_offsets: is_named,
             trims: self.options.trim_spaces == Some(true),
         };
         let read_as = |seen: &Sighting, plain: Option<String>| {
@@ -116,6 +123,9 @@ impl<'a> Conventions<'a> {
             let examples = [&numbers.either, &numbers.plain_either, &numbers.rewritten];
             examples.into_iter().find_map(|seen| read_as(seen, notation.number(&seen.value)))
         } else if data_type.is_temporal() {
+            if let Some(seen) = dates.maybe_spans.any().filter(|_| !is_named) {
+                return Err(refusal(name, seen, span_advice(name)));
+            }
             self.require_clear_dates(name, dates, notation.dates)?;
             let examples =
                 [&dates.short_years, &dates.either, &dates.only_day_first, &dates.only_month_first];
@@ -170,8 +180,8 @@ impl<'a> Conventions<'a> {
             numbers.has_semicolons && numbers.has_other_delimiters && self.options.decimal.is_none();
         let doubtful = match if is_mixed { Decimals::Unknown } else { decimals } {
             Decimals::Known(_) => None,
-            Decimals::Plain => numbers.either.any(),
-            Decimals::Unknown => numbers.either.any().or(numbers.plain_either.any()),
+            Decimals::Plain if !numbers.thousands.are_likely() => numbers.either.any(),
+            Decimals::Plain | Decimals::Unknown => numbers.either.any().or(numbers.plain_either.any()),
         };
         if let Some(seen) = doubtful {
             let why = format!("{seen}, which may have a thousands separator or a decimal one");

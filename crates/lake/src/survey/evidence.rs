@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::kind::{Kind, Sighting, Tally, Value, merge_each};
+use super::kind::{Kind, Sighting, Tally, TextLimits, Value, merge_each};
 use super::versions::Versions;
 use crate::Options;
 use crate::options::DecimalMark;
@@ -43,6 +44,7 @@ pub struct Evidence {
     /// Strings of JSON with nothing in them.
     blank: Sighting,
     has_lists: bool,
+    has_objects: bool,
     has_other_values: bool,
 }
 
@@ -55,6 +57,7 @@ pub struct Numbers {
     pub only_comma: Sighting,
     /// Like `1.200`, which is a fraction unless something speaks against that.
     pub plain_either: Sighting,
+    pub thousands: Thousands,
     /// Like `1,200` and `€1.200`.
     pub either: Sighting,
     /// Whether a value has a decimal comma and cannot be a list, as `1,2` can.
@@ -68,6 +71,25 @@ pub struct Numbers {
     pub rewritten: Sighting,
     /// Whether one is too small or too large to be a spreadsheet's date.
     pub has_non_serial: bool,
+}
+
+/// No program writes both `1.200` and `950` for fractions: it would drop the zeros of one, or add some to the other.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Thousands {
+    has_last_zero: bool,
+    has_short_whole: bool,
+}
+
+impl Thousands {
+    pub fn add(&mut self, number: &str) {
+        self.has_last_zero |= number.ends_with('0') && may_group_thousands(number);
+        self.has_short_whole |=
+            number.len() <= 4 && number.parse::<i16>().is_ok_and(|it| (1..1000).contains(&it.abs()));
+    }
+
+    pub fn are_likely(self) -> bool {
+        self.has_last_zero && self.has_short_whole
+    }
 }
 
 impl Numbers {
@@ -85,6 +107,8 @@ pub struct Dates {
     pub short_years: Sighting,
     /// Those whose time or time zone is not understood.
     pub unreadable: Sighting,
+    /// Like `2026-03-01 08:00-10:00`.
+    pub maybe_spans: Sighting,
 }
 
 /// The spaces around the texts of CSV.
@@ -118,6 +142,12 @@ impl Spaces {
         }
     }
 
+    /// The hashes of the labels that have spaces, in order. It is `None` for prose.
+    pub fn padded_labels(&self) -> Option<Vec<u64>> {
+        let padded = self.labels.iter().filter(|(_, (_, padded))| padded.count > 0);
+        (self.labels.len() <= MOST_LABELS).then(|| padded.map(|(hash, _)| *hash).sorted().collect())
+    }
+
     /// A label that the column has both with spaces and without, and that would therefore make two groups.
     pub fn split_label(&self) -> Option<&Sighting> {
         let mut labels = self.labels.values().filter(|_| self.labels.len() <= MOST_LABELS);
@@ -127,7 +157,15 @@ impl Spaces {
 
 impl Evidence {
     pub fn has_only_lists(&self) -> bool {
-        self.has_lists && !self.has_other_values
+        self.has_only_nested() && !self.has_objects
+    }
+
+    pub fn has_only_nested(&self) -> bool {
+        (self.has_lists || self.has_objects) && !self.has_other_values
+    }
+
+    pub fn text_limits(&self) -> Option<TextLimits> {
+        self.tally(DecimalMark::Point).text_limits()
     }
 
     pub fn add(&mut self, written: Value, syntax: Syntax, options: &Options) {
@@ -143,7 +181,9 @@ impl Evidence {
         }
         let is_list = syntax == Syntax::JsonLiteral && text.starts_with('[');
         self.has_lists |= is_list;
-        self.has_other_values |= !is_list;
+        let is_object = syntax == Syntax::JsonLiteral && text.starts_with('{');
+        self.has_objects |= is_object;
+        self.has_other_values |= !is_list && !is_object;
         let kind = Kind::of(text);
         if kind.is_number() {
             return self.add_plain_number(kind, value, syntax);
@@ -161,7 +201,7 @@ impl Evidence {
         if !self.add_amount(value, syntax, options) {
             self.common.add(Kind::Text, text, value);
             if syntax != Syntax::JsonString {
-                self.spaces.add(text, written);
+                self.spaces.add(text.trim(), written);
             }
         }
     }
@@ -169,8 +209,9 @@ impl Evidence {
     fn add_plain_number(&mut self, kind: Kind, value: Value, syntax: Syntax) {
         let (numbers, text) = (&mut self.numbers, value.text);
         numbers.note_size(text);
-        if kind == Kind::Fraction && syntax == Syntax::JsonString {
-            self.versions.add_quoted_fraction(value);
+        numbers.thousands.add(text);
+        if syntax == Syntax::JsonString {
+            self.versions.add_quoted(kind, value);
         }
         if kind == Kind::Integer
             || syntax == Syntax::JsonLiteral
@@ -191,8 +232,11 @@ impl Evidence {
     fn add_amount(&mut self, value: Value, syntax: Syntax, options: &Options) -> bool {
         let (numbers, text) = (&mut self.numbers, value.text);
         let point = Amount::parse(text, DecimalMark::Point);
-        // Nobody means thousandths of a dollar by `$1,200`.
-        let is_english = text.contains(',') && point.as_ref().is_some_and(|it| ["$", "£"].contains(&it.unit));
+        // Nobody means thousandths of a dollar by `$1,200`, but in Quebec a litre costs `1,657 $`.
+        let is_english = text.contains(',')
+            && syntax != Syntax::SemicolonField
+            && options.text.decimal.is_none()
+            && point.as_ref().is_some_and(|it| ["$", "£"].contains(&it.unit) && !text.ends_with(it.unit));
         let comma = Amount::parse(text, DecimalMark::Comma).filter(|_| !is_english);
         let Some(unit) = point.as_ref().or(comma.as_ref()).map(|it| it.unit) else { return false };
         let is_digits_and = |sign: u8| text.bytes().all(|byte| byte.is_ascii_digit() || byte == sign);
@@ -234,6 +278,9 @@ impl Evidence {
         let kind = Kind::of(&date.iso_in_any_order());
         self.common.add(if kind == Kind::Text { Kind::Time } else { kind }, value.text, value);
         self.versions.add_date(value);
+        if date.may_be_span {
+            self.dates.maybe_spans.add(value);
+        }
         match (date.day_first, date.month_first) {
             _ if kind == Kind::Text => self.dates.unreadable.add(value),
             _ if date.has_short_year => self.dates.short_years.add(value),
@@ -246,8 +293,19 @@ impl Evidence {
 
     /// Adds what was seen in later rows.
     pub fn merge(&mut self, later: Self) {
-        let Self { common, numbers, dates, spaces, versions, nulls, blank, has_lists, has_other_values } =
-            self;
+        let Self {
+            common,
+            numbers,
+            dates,
+            spaces,
+            versions,
+            nulls,
+            blank,
+            has_lists,
+            has_objects,
+            has_other_values,
+        } = self;
+        *has_objects |= later.has_objects;
         *has_lists |= later.has_lists;
         *has_other_values |= later.has_other_values;
         common.merge(&later.common);
@@ -259,6 +317,8 @@ impl Evidence {
         numbers.either.merge(&later.numbers.either);
         numbers.maybe_codes.merge(&later.numbers.maybe_codes);
         numbers.rewritten.merge(&later.numbers.rewritten);
+        numbers.thousands.has_last_zero |= later.numbers.thousands.has_last_zero;
+        numbers.thousands.has_short_whole |= later.numbers.thousands.has_short_whole;
         numbers.has_sure_comma |= later.numbers.has_sure_comma;
         numbers.has_semicolons |= later.numbers.has_semicolons;
         numbers.has_other_delimiters |= later.numbers.has_other_delimiters;
@@ -269,6 +329,7 @@ impl Evidence {
         dates.either.merge(&later.dates.either);
         dates.short_years.merge(&later.dates.short_years);
         dates.unreadable.merge(&later.dates.unreadable);
+        dates.maybe_spans.merge(&later.dates.maybe_spans);
         spaces.merge(&later.spaces);
         versions.merge(&later.versions);
         merge_each(nulls, &later.nulls);

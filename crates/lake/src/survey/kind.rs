@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
 
 use crate::options::DecimalMark;
 use crate::read::notation::{Amount, WrittenDate};
@@ -101,7 +102,7 @@ pub struct Value<'a> {
 }
 
 /// How many values of some sort were seen, and the first.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sighting {
     pub count: u64,
     pub value: String,
@@ -155,6 +156,14 @@ pub struct Tally {
     texts: BTreeSet<String>,
 }
 
+/// What later rows may have if a column is to stay text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TextLimits {
+    /// Its only texts so far, if beside any number they would be taken for marks.
+    pub marks: Vec<String>,
+    pub share_of_numbers: f64,
+}
+
 impl Tally {
     /// `plain` is the value in its plain spelling.
     pub fn add(&mut self, kind: Kind, plain: &str, value: Value) {
@@ -176,12 +185,28 @@ impl Tally {
         self.texts.extend(later.texts.iter().cloned());
     }
 
+    fn count(&self, kinds: &[Kind]) -> u64 {
+        kinds.iter().filter_map(|kind| self.kinds.get(kind)).map(|it| it.count).sum()
+    }
+
+    fn has_only_marks(&self) -> bool {
+        let is_sheet_error = |text: &String| text.starts_with('#') && text.ends_with(['!', '?']);
+        self.texts.len() == 1 || self.texts.iter().any(is_sheet_error)
+    }
+
+    /// `None` unless it is its texts that make a column text. One code does so whatever else there is.
+    pub fn text_limits(&self) -> Option<TextLimits> {
+        let (texts, numbers) = (self.count(&[Kind::Text]), self.count(&NUMBERS) + self.count(&TIMES));
+        (texts > 0 && self.count(&[Kind::Code]) == 0).then(|| TextLimits {
+            marks: self.texts.iter().filter(|_| self.has_only_marks()).take(FEW_TEXTS).cloned().collect(),
+            share_of_numbers: if 2 * numbers > texts { NEARLY_ALL } else { 0.5 },
+        })
+    }
+
     /// The type, and why.
     pub fn choose(&self, name: &str) -> Result<(DataType, String)> {
         use Kind::*;
-        let count = |kinds: &[Kind]| {
-            kinds.iter().filter_map(|kind| self.kinds.get(kind)).map(|it| it.count).sum::<u64>()
-        };
+        let count = |kinds: &[Kind]| self.count(kinds);
         let total: u64 = self.kinds.values().map(|seen| seen.count).sum();
         let all_are = |kinds: &[Kind]| total == count(kinds);
         let any = |kinds: &[Kind]| kinds.iter().find_map(|kind| self.kinds.get(kind));
@@ -224,8 +249,6 @@ impl Tally {
         let share = count(usual) as f64 / total as f64;
         // Whole numbers among many different texts are names too, like the 12 beside 12A and 14B.
         let may_be_names = self.texts.len() > FEW_TEXTS && count(usual) == count(&[Integer, LongInteger]);
-        let is_sheet_error = |text: &String| text.starts_with('#') && text.ends_with(['!', '?']);
-        let are_marks = self.texts.len() == 1 || self.texts.iter().any(is_sheet_error);
         if share == 0.0 {
             return text("text".into());
         } else if let Some(nan) =
@@ -233,7 +256,7 @@ impl Tally {
         {
             // pandas writes this for a missing text.
             return text(format!("text; {nan}, which is kept unless you give --null {}", nan.value));
-        } else if !are_marks && share < if may_be_names { NEARLY_ALL } else { 0.5 } {
+        } else if !self.has_only_marks() && share < if may_be_names { NEARLY_ALL } else { 0.5 } {
             return text(format!("some are {words}, but {odd}"));
         }
         let units = if odd.is_in_first_row && odd.count == 1 { UNITS_ADVICE } else { "" };

@@ -10,6 +10,7 @@ use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
 use crate::options::{Source, Treatment};
 use crate::read::csv::empty_rows_error;
 use crate::read::guarded;
+use crate::read::json::Flattened;
 use crate::read::nested::Leaf;
 use crate::read::sniff::{self, Opened};
 use crate::reading::find;
@@ -27,6 +28,14 @@ pub struct Look {
     pub trims_unasked: bool,
     /// What the user should be told of the lines that were left out.
     pub notes: Vec<String>,
+    /// The same of rows of totals, which differ from file to file.
+    pub about_totals: Option<String>,
+    /// Whether it is text, and has no row.
+    pub lacks_rows: bool,
+    /// Whether the file has nothing more to show.
+    pub is_whole: bool,
+    /// For the columns of JSON, as in [`Source`].
+    outermost: IndexMap<String, usize>,
 }
 
 pub enum Shape {
@@ -34,6 +43,7 @@ pub enum Shape {
     Csv(Vec<String>),
     /// Each row has its own fields.
     Json,
+    Empty,
 }
 
 impl Look {
@@ -43,8 +53,8 @@ impl Look {
             Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| leaf.source()).collect(),
             Shape::Csv(names) => names.iter().map(|name| (name, name.len())).collect(),
             // An object that is null in some rows is no column of its own.
-            Shape::Json => {
-                self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| (name, 0)).collect()
+            Shape::Json | Shape::Empty => {
+                self.outermost.iter().map(|(name, outermost)| (name, *outermost)).collect()
             }
         }
     }
@@ -65,14 +75,17 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
     };
     let mut empty_objects = IndexSet::new();
     let (mut has_empty_rows, mut trims_unasked, mut notes) = (false, false, Vec::new());
+    let (mut about_totals, mut has_rows, mut is_whole, mut outermost) = (None, false, true, IndexMap::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
         Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
+        Opened::Empty => Ok(Shape::Empty),
         Opened::Csv(mut reader) => {
             require_header(&reader.names, reading)?;
             reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
             let syntax =
                 if reader.dialect.delimiter == b';' { Syntax::SemicolonField } else { Syntax::Field };
             while let Some(records) = reader.next_batch()? {
+                has_rows |= records.len() > 0;
                 has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
                     let mut values = records.column(field).map(|value| Some((value?, syntax)));
@@ -89,6 +102,10 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             if has_empty_rows && !is_sheet {
                 return Err(empty_rows_error());
             }
+            is_whole = reader.has_ended;
+            about_totals = reader
+                .totals_left_out()
+                .map(|rows| format!("The totals of {short_name} are left out: {rows}."));
             notes.extend(reader.title.map(|title| {
                 format!("The lines above the header of {short_name} are left out, from {title:?} on.")
             }));
@@ -107,9 +124,15 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         }
         Opened::Json(mut reader) => {
             while let Some(objects) = reader.next_batch()? {
-                let (columns, empty) = objects.cells(&|name| reading.keeps_whole(name))?;
+                has_rows = true;
+                let Flattened { cells: columns, outermost: lengths, empty } =
+                    objects.cells(&|name| reading.keeps_whole(name))?;
                 empty_objects.extend(empty);
-                for (name, cells) in columns {
+                for ((name, cells), length) in columns.into_iter().zip(lengths) {
+                    if cells.iter().any(Option::is_some) {
+                        let longest = outermost.entry(name.clone()).or_default();
+                        *longest = length.max(*longest);
+                    }
                     let mut values = cells.iter().map(|cell| {
                         cell.as_ref().map(|it| {
                             (&*it.text, if it.is_string { Syntax::JsonString } else { Syntax::JsonLiteral })
@@ -121,10 +144,23 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                     break;
                 }
             }
+            is_whole = reader.has_ended()?;
             Ok(Shape::Json)
         }
     })?;
-    Ok(Look { shape, evidence, empty_objects, has_empty_rows, trims_unasked, notes })
+    let lacks_rows = !has_rows && !matches!(shape, Shape::Parquet(_));
+    Ok(Look {
+        shape,
+        evidence,
+        empty_objects,
+        has_empty_rows,
+        trims_unasked,
+        notes,
+        about_totals,
+        lacks_rows,
+        is_whole,
+        outermost,
+    })
 }
 
 /// A file with no header would lose its first row to the names of the columns.

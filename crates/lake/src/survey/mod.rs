@@ -2,16 +2,19 @@
 //!
 //! A column's type is the one that the user names, or else the table's, or else the widest that the files declare, or
 //! else a guess from its text. Only some files and rows are looked at. A later value that does not fit is an error with
-//! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss.
+//! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss. One that fits, but casts doubt on a [`guess`], has all looked at.
 
 mod conventions;
+mod earlier;
 mod evidence;
 mod fields;
+mod guess;
 mod kind;
 mod look;
 mod names;
 mod versions;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
@@ -25,16 +28,18 @@ use rayon::prelude::*;
 use self::conventions::Conventions;
 pub(crate) use self::evidence::is_usual_null;
 use self::evidence::{Evidence, Syntax};
-use self::kind::Value;
+pub(crate) use self::guess::Guess;
 pub(crate) use self::kind::{Kind, is_number_or_date};
+use self::kind::{Value, refusal};
 use self::look::{Look, Shape, look};
+use crate::findings::{Finding, Findings};
 use crate::list::Declared;
 use crate::options::{Treatment, covers, is_inside};
 use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
 use crate::read::values::TIMESTAMP;
-use crate::reading::{Column, Origin, find, unpadded};
-use crate::{File, Listing, Options, Reading, bad_file};
+use crate::reading::{Column, Origin, Stage, find, unpadded};
+use crate::{File, Listing, NO_ROWS, Options, Reading, SAMPLE_IN_DOUBT, bad_file};
 
 const SAMPLED_FILES: usize = 64;
 /// The files of one source are alike, so more notes than this would only repeat these.
@@ -57,6 +62,9 @@ pub struct Survey {
     pub notes: Vec<String>,
     /// Whether a file loses the spaces around its fields, though no flag says so.
     pub trims_unasked: bool,
+    /// Whether the files have no rows, and so nothing shows the types of a new table.
+    pub lacks_types: bool,
+    pub findings: Findings,
 }
 
 /// All that was seen under one name.
@@ -76,6 +84,23 @@ pub fn survey(
     table: Option<&SchemaRef>,
     depth: Depth,
 ) -> Result<Survey> {
+    // Each row that is left out must be named, so all must be seen.
+    let depth = if options.text.totals == Some(Treatment::Skip) { Depth::Whole } else { depth };
+    match survey_to(listing, files, options, table, depth) {
+        Err(error) if error.code == SAMPLE_IN_DOUBT => {
+            survey_to(listing, files, options, table, Depth::Whole)
+        }
+        outcome => outcome,
+    }
+}
+
+fn survey_to(
+    listing: &Listing,
+    files: &[File],
+    options: &Options,
+    table: Option<&SchemaRef>,
+    depth: Depth,
+) -> Result<Survey> {
     let known = table.iter().flat_map(|table| table.fields()).map(|field| Column {
         name: field.name().clone(),
         logical_type: LogicalType::of(field),
@@ -83,16 +108,32 @@ pub fn survey(
         origin: Origin::Given,
         nulls: Vec::new(),
         notation: Default::default(),
+        guess: Guess::default(),
     });
     let columns = known.collect_vec();
     let (stored, declared) = (columns.len(), listing.declared.clone());
-    let mut reading =
-        Reading { columns, stored, options: options.clone(), declared, field_names: Vec::new() };
+    let stage = if depth == Depth::Whole { Stage::Surveying } else { Stage::Sampled };
+    let mut reading = Reading {
+        columns,
+        stored,
+        options: options.clone(),
+        declared,
+        field_names: Vec::new(),
+        stage,
+        has_semicolons: None,
+    };
 
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
     reading.field_names = fields::names(&reading, &sample)?;
     let looks: Vec<_> = sample.par_iter().map(|file| look(file, &reading, depth)).collect();
     let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
+    let is_whole = sample.len() == files.len() && looks.iter().all(|look| look.is_whole);
+    let lacks_rows = !looks.is_empty() && looks.iter().all(|look| look.lacks_rows);
+    let too_little = || Err(Error::user(SAMPLE_IN_DOUBT, "the rows that were looked at show too little"));
+    if lacks_rows && !is_whole {
+        return too_little();
+    }
+    require_content(listing, &sample, &looks, table.is_some() || !options.types.is_empty())?;
     reading.options.spare_namesakes(looks.iter().map(Look::names));
     if looks.iter().any(|look| look.has_empty_rows) {
         reading.options.text.empty_rows.get_or_insert(Treatment::Skip);
@@ -109,14 +150,29 @@ pub fn survey(
         return Err(Error::user("schema_mismatch", message));
     }
 
+    let about_totals = looks.iter().filter_map(|look| look.about_totals.clone());
     let mut survey = Survey {
         reading: Arc::new(reading.clone()),
         new_columns: Vec::new(),
         remarks: Vec::new(),
-        notes: looks.iter().flat_map(|look| look.notes.clone()).take(MOST_NOTES).collect(),
+        notes: looks
+            .iter()
+            .flat_map(|look| look.notes.clone())
+            .take(MOST_NOTES)
+            .chain(about_totals)
+            .collect(),
         trims_unasked: looks.iter().any(|look| look.trims_unasked),
+        lacks_types: false,
+        findings: Findings::default(),
     };
-    let conventions = Conventions::new(seen.values().map(|seen| &seen.evidence), &options.text);
+    let is_made_text = |name: &str| {
+        let known =
+            find(reading.columns.iter().map(|it| &it.name), name).map(|at| &reading.columns[at].data_type);
+        options.type_of(name).or(known) == Some(&DataType::Utf8View)
+    };
+    let conventions =
+        Conventions::new(seen.iter().map(|(name, seen)| (&seen.evidence, is_made_text(name))), &options.text);
+    let mut guesses = Vec::new();
     for (name, seen) in seen.iter().sorted_by_key(|(_, seen)| !seen.is_stored) {
         let at = find(reading.columns[..stored].iter().map(|column| &column.name), name);
         if at.is_none() && seen.is_stored && table.is_some() && !options.merge_schema {
@@ -132,6 +188,30 @@ pub fn survey(
             seen.settle(name, at.map(|at| &reading.columns[at]), options, &conventions)?;
         if column.origin == Origin::Guessed && !seen.evidence.has_values() && depth == Depth::Sample {
             column.origin = Origin::Unseen;
+        }
+        // A column is added before the rows come, and would keep a wrong type.
+        if !is_whole
+            && table.is_some()
+            && seen.is_stored
+            && matches!(column.origin, Origin::Guessed | Origin::Unseen)
+        {
+            return too_little();
+        }
+        if seen.is_in_folders && !listing.is_table() {
+            require_distinct_folders(&column, &listing.files, options)?;
+        }
+        let earlier = if at.is_some() { &options.earlier } else { &Findings::default() };
+        survey.findings.0.extend(seen.hold_to(earlier, &mut column, &conventions)?);
+        survey.lacks_types |=
+            lacks_rows && at.is_none() && column.origin != Origin::Named && !seen.is_in_folders;
+        if !is_whole && !listing.is_table() {
+            let may_be_versions =
+                column.origin == Origin::Given && earlier.has_open(Finding::MaybeVersions, &column.name);
+            let is_chosen = at.is_none() || column.origin == Origin::Unseen;
+            guesses.push((
+                at.unwrap_or(reading.columns.len()),
+                Guess::new(&column, &seen.evidence, is_chosen, may_be_versions),
+            ));
         }
         let field = column.field();
         if seen.is_stored && (at.is_none() || !remark.is_empty()) {
@@ -161,12 +241,67 @@ pub fn survey(
         let bound = match shape {
             Shape::Parquet(leaves) => parquet::bind(leaves, file, &reading).map(drop),
             Shape::Csv(names) => reading.bind_all(&names, file).map(drop),
-            Shape::Json => Ok(()),
+            Shape::Json | Shape::Empty => Ok(()),
         };
         bound.map_err(|error| error.during(file.name()))?;
     }
     reading.filter()?;
+    survey.findings.0.extend(earlier::notations(&reading.columns));
+    guesses.into_iter().for_each(|(at, guess)| reading.columns[at].guess = guess);
+    let numbers = || seen.values().map(|seen| &seen.evidence.numbers);
+    let has_semicolons = numbers().any(|it| it.has_semicolons);
+    reading.has_semicolons =
+        (has_semicolons != numbers().any(|it| it.has_other_delimiters)).then_some(has_semicolons);
+    reading.stage = if is_whole { Stage::Surveyed } else { Stage::Sampled };
     Ok(Survey { reading: Arc::new(reading), ..survey })
+}
+
+/// An empty file in a folder is passed over. One that is named, or piped in, more likely comes from a job that failed.
+fn require_content(listing: &Listing, files: &[&File], looks: &[Look], has_columns: bool) -> Result<()> {
+    let is_empty = |look: &Look| matches!(look.shape, Shape::Empty);
+    if let Some((file, _)) =
+        files.iter().zip(looks).find(|(file, look)| is_empty(look) && !listing.would_find(file.name()))
+    {
+        return Err(bad_file("the file is empty").during(file.name()));
+    }
+    let is_void =
+        |look: &Look| is_empty(look) || matches!(look.shape, Shape::Json) && look.lacks_rows && !has_columns;
+    match files.first().filter(|_| looks.iter().all(is_void)) {
+        Some(file) => {
+            Err(Error::user(NO_ROWS, "the file is empty, so there are no columns to load")
+                .during(file.name()))
+        }
+        None => Ok(()),
+    }
+}
+
+/// As numbers, `dept=01` and `dept=1` would be one partition, and so would `version=1.10` and `version=1.1`.
+fn require_distinct_folders(column: &Column, files: &[File], options: &Options) -> Result<()> {
+    if !column.data_type.is_numeric() || column.origin == Origin::Named {
+        return Ok(());
+    }
+    let (name, mut spellings) = (&column.name, HashMap::new());
+    let constants = files.iter().flat_map(|file| &file.constants).unique();
+    for value in constants.filter(|it| options.renamed(&it.0).eq_ignore_ascii_case(name)).flat_map(|it| &it.1)
+    {
+        let number = if value.contains('.') {
+            value.trim_end_matches('0').trim_end_matches('.')
+        } else {
+            unpadded(value)
+        };
+        if let Some(other) = spellings.insert(number, value).filter(|other| *other != value) {
+            let advice = format!(
+                "give --type {name}=VARCHAR to keep them apart, or --type {name}={}",
+                type_name(&column.data_type)
+            );
+            return Err(refusal(
+                name,
+                format!("the folders {other:?} and {value:?} are the same as numbers"),
+                advice,
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Spread evenly, with the first and the last, since a source's columns change over time.
@@ -200,6 +335,11 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     for (name, value) in files.iter().flat_map(|file| &file.constants).unique() {
         let seen = by_source.entry(name.clone()).or_default();
         seen.is_in_folders = true;
+        // A table's log says what its values are. Only a text that is to become something else has a notation to be found.
+        let is_converted = || options.type_of(&options.renamed(name)).is_some_and(|it| !it.is_string());
+        if reading.declared_type(name).is_some_and(|it| !(it.is_string() && is_converted())) {
+            continue;
+        }
         let value = unpadded(value.as_deref().unwrap_or_default());
         seen.evidence.add(Value { text: value, place: None }, Syntax::Field, options);
     }
@@ -290,7 +430,7 @@ fn is_twice_in_a_file(name: &str, looks: &[Look]) -> bool {
             leaves.iter().filter(|(it, _)| it.name.eq_ignore_ascii_case(name)).count() > 1
         }
         Shape::Csv(names) => names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count() > 1,
-        Shape::Json => false,
+        Shape::Json | Shape::Empty => false,
     })
 }
 
@@ -336,7 +476,8 @@ impl Seen {
                     .map(|(guess, why)| (guess, Origin::Guessed, why))?,
             },
         };
-        let (notation, about_notation) = conventions.notation(name, &self.evidence, &data_type)?;
+        let (notation, about_notation) =
+            conventions.notation(name, &self.evidence, &data_type, origin == Origin::Named)?;
         let (nulls, about_nulls) = match self.evidence.usual_nulls() {
             Some(usual) if data_type != DataType::Utf8View => usual,
             _ => (options.nulls.clone(), String::new()),
@@ -358,7 +499,10 @@ impl Seen {
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
         let logical_type = known.map_or_else(|| self.logical_type(name, options), |known| known.logical_type);
         let name = known.map_or(name, |known| &known.name).into();
-        Ok((Column { name, data_type, logical_type, origin, nulls, notation }, remark))
+        Ok((
+            Column { name, data_type, logical_type, origin, nulls, notation, guess: Guess::default() },
+            remark,
+        ))
     }
 
     /// Of a new column: the one that the user names, or else the one that all the files have.

@@ -1,10 +1,12 @@
-//! Values that read as numbers or dates, but may be versions.
+//! Values that read as numbers or dates, but may be versions or codes.
 
 use std::collections::BTreeSet;
 
-use super::kind::{Sighting, Value};
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
+use super::kind::{Kind, Sighting, Value};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Versions {
     /// Like `2024.1.3`.
     pub like_dates: Sighting,
@@ -12,10 +14,19 @@ pub struct Versions {
     like_fractions: Sighting,
     /// Those of them like `"1.10"`, which as a number would equal another version.
     with_trailing_zero: Sighting,
+    /// Those like `"250.00"`, which are no versions, but as codes would equal `"250.0"`.
+    with_zeros: Sighting,
     /// The numbers of digits that they have after the point.
     places: BTreeSet<usize>,
     /// Whether one is 100 or more, as few versions are.
     has_large: bool,
+    /// Strings like `"1E5"`, which no program writes for a float.
+    like_codes: Sighting,
+    /// Strings like `"250.0"`.
+    with_zero_fraction: Sighting,
+    /// The numbers below 1,000 that were written so, and those that were written as `"250"`.
+    pointed: BTreeSet<u16>,
+    bare: BTreeSet<u16>,
 }
 
 impl Versions {
@@ -26,13 +37,31 @@ impl Versions {
         }
     }
 
-    pub fn add_quoted_fraction(&mut self, value: Value) {
+    /// For a string of JSON.
+    pub fn add_quoted(&mut self, kind: Kind, value: Value) {
+        match kind {
+            Kind::Fraction => self.add_quoted_fraction(value),
+            Kind::Integer => self.bare.extend(short(value.text)),
+            Kind::Float if value.text.bytes().all(|it| it.is_ascii_digit() || b"eE".contains(&it)) => {
+                self.like_codes.add(value)
+            }
+            _ => {}
+        }
+    }
+
+    fn add_quoted_fraction(&mut self, value: Value) {
         let Some((major, minor)) = value.text.split_once('.') else { return };
         self.like_fractions.add(value);
         self.places.insert(minor.len());
         self.has_large |= major.len() > 2;
         if minor.ends_with('0') && !minor.starts_with('0') {
             self.with_trailing_zero.add(value);
+        } else if minor.ends_with('0') && minor.len() > 1 {
+            self.with_zeros.add(value);
+        }
+        if let Some(number) = short(major).filter(|_| minor.bytes().all(|digit| digit == b'0')) {
+            self.with_zero_fraction.add(value);
+            self.pointed.insert(number);
         }
     }
 
@@ -40,6 +69,11 @@ impl Versions {
         self.like_dates.merge(&later.like_dates);
         self.like_fractions.merge(&later.like_fractions);
         self.with_trailing_zero.merge(&later.with_trailing_zero);
+        self.with_zeros.merge(&later.with_zeros);
+        self.like_codes.merge(&later.like_codes);
+        self.with_zero_fraction.merge(&later.with_zero_fraction);
+        self.pointed.extend(&later.pointed);
+        self.bare.extend(&later.bare);
         self.places.extend(&later.places);
         self.has_large |= later.has_large;
     }
@@ -48,8 +82,25 @@ impl Versions {
         self.like_fractions.any().or(self.like_dates.any())
     }
 
-    /// A value whose last zero may matter. It does not among amounts, which are known by their size and their equal places.
-    pub fn changed_as_number(&self) -> Option<&Sighting> {
-        self.with_trailing_zero.any().filter(|_| self.places.len() > 1 || !self.has_large)
+    /// Whether there are strings like `"1.9"` that are not known for amounts by their size and their equal places.
+    pub fn may_be_among_numbers(&self) -> bool {
+        self.like_fractions.count > 0 && (self.places.len() > 1 || !self.has_large)
     }
+
+    /// A value whose spelling may matter, and which as a number would equal another.
+    pub fn changed_as_number(&self) -> Option<&Sighting> {
+        (self.with_trailing_zero.any().filter(|_| self.may_be_among_numbers()))
+            .or(self.with_zeros.any().filter(|_| self.places.len() > 1))
+            .or(self.with_zero_fraction.any().filter(|_| !self.pointed.is_disjoint(&self.bare)))
+            .or(self.like_codes.any())
+    }
+
+    /// One that may turn out so beside the rows that are not among these.
+    pub fn suspect(&self) -> Option<&Sighting> {
+        self.changed_as_number().or(self.with_zero_fraction.any().filter(|_| !self.bare.is_empty()))
+    }
+}
+
+fn short(number: &str) -> Option<u16> {
+    number.parse().ok().filter(|number| *number < 1000)
 }

@@ -118,7 +118,9 @@ fn amounts_that_could_be_other_numbers_are_refused() {
     let clean = |values| column(',', values);
     assert_needs(&column(',', "1,200|950"), "--decimal point", &clean("1200|950"));
     assert_needs(&column(';', "1.200|950"), "--decimal comma", &clean("1200|950"));
-    assert_needs(&column(';', "1.200|950"), "--decimal point", &clean("1.200|950"));
+    assert_needs(&column(';', "1.200|950"), "--decimal point", &clean("1.2|950"));
+    assert_needs(&column(',', "1.200|950"), "--decimal point", &clean("1.2|950"));
+    assert_needs(&column('\t', "1.200|950"), "--decimal comma", &clean("1200|950"));
     assert_needs(&column(',', "1,2|3,4"), "--decimal comma", &clean("1.2|3.4"));
     assert_needs(&column(',', "12%|-0.5 %|150%"), "--percent fraction", &clean("0.12|-0.005|1.5"));
     assert_needs(&column(',', "12%|150%"), "--percent number", &clean("12|150"));

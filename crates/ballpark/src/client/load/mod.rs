@@ -4,14 +4,18 @@ mod note;
 mod parts;
 mod sync;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use arrow_schema::SchemaRef;
+use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
-use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
+use ballpark_lake::{
+    Depth, File, Findings, Listing, NO_ROWS, SAMPLE_IN_DOUBT, Survey, UNFORESEEN, canonical, is_remote,
+};
 use ballpark_sql::{column_type_name, quoted};
 use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
@@ -120,6 +124,11 @@ impl Target {
     }
 }
 
+/// The version of each file that a table has had, by the name that a listing would give it.
+fn recorded_files(provenance: &Provenance) -> BTreeMap<String, String> {
+    provenance.files.iter().map(|(name, version)| (canonical(name), version.clone())).collect()
+}
+
 /// One atomic load.
 struct Job<'a> {
     client: &'a Client,
@@ -152,8 +161,10 @@ impl Job<'_> {
             (self.say)(&format!(
                 "This command was interrupted before, but its rows are in {table}, as load {noted}."
             ));
-            let (loaded, listed) = (&sources.provenance.files, File::versions(&self.files));
-            let is_new = |file: &File| loaded.get(file.name()) != Some(&file.version);
+            let (loaded, listed) = (recorded_files(&sources.provenance), File::versions(&self.files));
+            let is_new = |file: &File| {
+                !loaded.get(file.name()).is_some_and(|then| self.listing.is_unchanged(&file.version, then))
+            };
             if !self.files.iter().any(is_new) {
                 self.client.require_safe(table).await?;
                 (self.say)("Nothing was added twice.");
@@ -163,7 +174,9 @@ impl Job<'_> {
             // A replacement cannot take only some files, and would bring its rows outside the range a second time.
             is_compared = self.replacing.is_some()
                 || self.files.iter().any(|file| is_new(file) && loaded.contains_key(file.name()))
-                || its.files.keys().any(|name| loaded.contains_key(name) && !listed.contains_key(name));
+                || recorded_files(its)
+                    .keys()
+                    .any(|name| loaded.contains_key(name) && !listed.contains_key(name));
             if !is_compared {
                 self.files.retain(is_new);
                 // The note stays, so that this run too can be interrupted.
@@ -171,14 +184,17 @@ impl Job<'_> {
             }
         }
         let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
-        // Reading all the files twice is worth it only when they are at hand.
+        // A value that does not fit comes with its own advice, so for that all is read twice only when it is at hand.
         let may_look_again = self.files.iter().all(|file| !is_remote(&file.place));
         // Columns are added before the rows come, so they had better be of the right types.
         let depth =
             if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
         let survey = self.survey(depth).await?;
         let outcome = match self.load(&survey, &id).await {
-            Err(error) if error.code == UNFORESEEN && may_look_again && depth == Depth::Sample => {
+            Err(error)
+                if error.code == SAMPLE_IN_DOUBT
+                    || error.code == UNFORESEEN && may_look_again && depth == Depth::Sample =>
+            {
                 (self.say)("The first rows were not like the rest, so all are being looked at.");
                 self.load(&self.survey(Depth::Whole).await?, &id).await
             }
@@ -229,15 +245,25 @@ impl Job<'_> {
     async fn survey_for(
         &self,
         table: Option<SchemaRef>,
-        options: ballpark_lake::Options,
+        mut options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
+        let had = self.client.sources(&self.target.table, None).await?.provenance;
+        let (earlier, replaces_all) =
+            (Findings::recorded(had.files.values()), matches!(self.replacing, Some(Replacing::All)));
+        let earlier = if replaces_all { earlier.of_types() } else { earlier };
+        options.earlier = earlier.clone();
         let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
         let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
-        let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
+        let mut survey = spawn_blocking(survey).await.map_err(Error::bug)??;
+        if survey.lacks_types && self.files_seen.is_some() {
+            return Err(Error::user(NO_ROWS, "the files have no rows to show the types of their columns"));
+        }
+        let displaces = replaces_all || self.files.iter().any(|file| had.files.contains_key(file.name()));
+        survey.findings = survey.findings.beside(&earlier, displaces);
         if let Some(table) = table
             && survey.trims_unasked
-            && !matches!(self.replacing, Some(Replacing::All))
+            && !replaces_all
         {
             self.require_trimmed(&table).await?;
         }
@@ -284,7 +310,7 @@ impl Job<'_> {
         }
     }
 
-    async fn load(&self, Survey { reading, new_columns, .. }: &Survey, id: &str) -> Result<Loaded> {
+    async fn load(&self, Survey { reading, new_columns, findings, .. }: &Survey, id: &str) -> Result<Loaded> {
         if !new_columns.is_empty() && new_columns.len() < reading.schema().fields().len() {
             let add = |it: &arrow_schema::Field| {
                 format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), column_type_name(it))
@@ -294,7 +320,11 @@ impl Job<'_> {
                 .execute(format!("ALTER TABLE {} {}", quoted(&self.target.table), additions.join(", ")))
                 .await?;
         }
-        self.send(reading, id).await
+        let mut files = self.files.clone();
+        if let Some(first) = files.first_mut() {
+            first.findings = findings.clone();
+        }
+        self.send(reading, &files, id).await
     }
 }
 

@@ -55,7 +55,8 @@ impl Job<'_> {
         format!("{:012x}", xxh3_64(command.to_string().as_bytes()) >> 16)
     }
 
-    pub(super) async fn send(&self, reading: &Arc<Reading>, id: &str) -> Result<Loaded> {
+    /// `files` are the job's, with its findings.
+    pub(super) async fn send(&self, reading: &Arc<Reading>, files: &[File], id: &str) -> Result<Loaded> {
         let sources = self.client.sources(&self.target.table, Some(id)).await?;
         let workers_read =
             !self.files.is_empty() && self.files.iter().all(|file| sources.allowed.allow(&file.place));
@@ -103,9 +104,9 @@ impl Job<'_> {
             part_of: None,
         };
         let outcome = if is_whole {
-            courier.send(&load, &self.files).await
+            courier.send(&load, files).await
         } else {
-            courier.in_parts(load, part_bytes).await
+            courier.in_parts(load, files, part_bytes).await
         };
         courier.bar.finish_and_clear();
         outcome
@@ -113,11 +114,12 @@ impl Job<'_> {
 }
 
 impl Courier<'_> {
-    async fn in_parts(&self, load: Load, part_bytes: u64) -> Result<Loaded> {
-        let (Job { client, files, replacing, say, .. }, key) = (self.job, self.job.staging_key());
+    async fn in_parts(&self, load: Load, files: &[File], part_bytes: u64) -> Result<Loaded> {
+        let (Job { client, replacing, say, .. }, key) = (self.job, self.job.staging_key());
         let (name, wanted) = (staging_name(&load.table, &key), File::versions(files));
         let discard = || client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name)));
 
+        // The findings are part of a version, so parts that were read in another notation are given up too.
         let mut staged = client.sources(&name, None).await?.provenance;
         if client.schema(&name).await?.is_some_and(|schema| schema != self.reading.schema())
             || staged.files.iter().any(|(file, version)| wanted.get(file) != Some(version))
@@ -154,10 +156,7 @@ impl Courier<'_> {
             }
             let staged = client.sources(&name, None).await?.provenance;
             if staged.files.iter().ne(&wanted) {
-                return Err(Error::user(
-                    "table_changed",
-                    "the same command was run twice at once; see if the other finished",
-                ));
+                return Err(run_twice());
             }
             let (load_id, new_files_only) = (load.load_id.clone().unwrap_or_default(), load.new_files_only);
             let publish = Publish {
@@ -186,6 +185,8 @@ impl Courier<'_> {
             Err(error) if ["load_id_reused", OUTSIDE_RANGE].contains(&error.code.as_str()) => {
                 discard().await.and(Err(error))
             }
+            // The other command has published the staging table, or given it up.
+            Err(error) if error.code == "unknown_table" => Err(run_twice().during(error)),
             Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {
                 let advice =
                     format!("Run the same command to resume, or give up with DROP TABLE {}", quoted(&name));
@@ -224,6 +225,10 @@ impl Courier<'_> {
         };
         client.load(load, open).await
     }
+}
+
+fn run_twice() -> Error {
+    Error::user("table_changed", "the same command was run twice at once; see if the other finished")
 }
 
 /// Of a pattern, only the folders before it can be followed. The file itself may be a pipe, and so is not.

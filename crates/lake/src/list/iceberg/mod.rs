@@ -24,6 +24,7 @@ use super::{File, Listing, STAMP_MARK, parent, require_same_store};
 use crate::bad_file;
 use crate::object::{Object, READING_BLOCK};
 use crate::odd_keys::is_odd;
+use crate::store::canonical;
 
 /// How the name of a metadata file ends. The first two are compressed.
 const METADATA: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
@@ -85,7 +86,6 @@ pub fn list_by_hint(table: &str, listing: &mut Listing) -> Result<()> {
 pub fn list_by_file(metadata_file: &str, listing: &mut Listing) -> Result<()> {
     let folder = parent(metadata_file).unwrap_or_default();
     let root = folder.strip_suffix("/metadata");
-    listing.table_folder = root.map(String::from);
     listing.notes.push(format!("This is an Iceberg table, as {metadata_file} describes it."));
     list(&read_metadata(metadata_file)?, root.unwrap_or(folder), listing)
 }
@@ -93,7 +93,6 @@ pub fn list_by_file(metadata_file: &str, listing: &mut Listing) -> Result<()> {
 /// `address` is the catalog's URL, followed by the table's name.
 pub fn list_by_catalog(address: &str, listing: &mut Listing) -> Result<()> {
     let (metadata, root) = rest::load_table(address)?;
-    listing.table_folder = Some(root.clone());
     listing.notes.push(format!("This is the Iceberg table at {root}, as its catalog describes it."));
     list(&metadata, &root, listing)
 }
@@ -106,6 +105,8 @@ fn list(metadata: &Value, root: &str, listing: &mut Listing) -> Result<()> {
     let schema = find("schemas", "schema-id", "current-schema-id").unwrap_or(&metadata["schema"]);
     listing.declared = Some(schema::columns(schema, &metadata["properties"])?);
     listing.fields = schema::names_by_id(schema);
+    listing.table_folder =
+        Some(canonical(metadata["location"].as_str().map_or(root, plain).trim_end_matches('/')));
 
     let Some(snapshot) = find("snapshots", "snapshot-id", "current-snapshot-id") else {
         let is_empty = metadata["current-snapshot-id"].as_i64().is_none_or(|id| id == -1);
@@ -116,7 +117,10 @@ fn list(metadata: &Value, root: &str, listing: &mut Listing) -> Result<()> {
     let mut files = Vec::new();
     for manifest in records(manifests)? {
         let spec = partition_spec(metadata, number(&manifest, "partition_spec_id"))?;
-        for entry in records(text(&manifest, "manifest_path")?)? {
+        let path = text(&manifest, "manifest_path")?;
+        let entries = records(path)?;
+        require_all(path, entries.len(), entries_listed(&manifest))?;
+        for entry in entries {
             let file = field(&entry, "data_file").ok_or_else(|| unreadable("an entry names no file"))?;
             if number(&entry, "status") == Some(REMOVED) {
                 continue;
@@ -139,7 +143,27 @@ fn list(metadata: &Value, root: &str, listing: &mut Listing) -> Result<()> {
             });
         }
     }
+    let total = snapshot["summary"]["total-data-files"].as_str().and_then(|total| total.parse().ok());
+    require_all(manifests, files.len(), total.unwrap_or(0))?;
     listing.add_of_table(root, files)
+}
+
+/// How many entries the manifest list says that a manifest has. Writers name its counts in two ways, and may leave them out.
+fn entries_listed(manifest: &Avro) -> i64 {
+    let count = |status| {
+        ["files", "data_files"].iter().find_map(|files| number(manifest, &format!("{status}_{files}_count")))
+    };
+    ["added", "existing", "deleted"].into_iter().filter_map(count).fold(0, i64::saturating_add)
+}
+
+/// Avro has no mark for its end, so a file that is cut between two blocks looks whole.
+fn require_all(location: &str, found: usize, listed: i64) -> Result<()> {
+    if (found as i64) < listed {
+        return Err(unreadable(format!(
+            "{location} leads to {found} of its {listed} files; was it cut short?"
+        )));
+    }
+    Ok(())
 }
 
 /// The fields of one of the ways in which the table has been partitioned. The first version of the format may have just one.

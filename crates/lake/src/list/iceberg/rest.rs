@@ -31,22 +31,30 @@ pub fn load_table(address: &str) -> Result<(Value, String)> {
 
     let client = Client::builder().timeout(TIMEOUT).redirect(Policy::none()).build().map_err(Error::bug)?;
     let token = token(&client, base)?;
-    let get = |path: String| {
+    let get = |base: &str, path: String| {
         let request = client.get(format!("{base}/v1/{path}"));
         send(if let Some(token) = &token { request.bearer_auth(token) } else { request })
     };
-    let config = get(format!("config{}", &url[url::Position::AfterPath..url::Position::AfterQuery]))?;
+    let config = get(base, format!("config{}", &url[url::Position::AfterPath..url::Position::AfterQuery]))?;
     let setting = |name: &str| config["overrides"][name].as_str().or(config["defaults"][name].as_str());
     let prefix = setting("prefix").filter(|it| !it.is_empty()).map_or(String::new(), |it| format!("{it}/"));
     let namespace = namespace.replace('.', setting("namespace-separator").unwrap_or(LEVEL_SEPARATOR));
-    let mut reply = get(format!("{prefix}namespaces/{namespace}/tables/{table}"))?;
+    // A catalog that has moved may go on answering at its old address, with what it knew then.
+    let base = config["overrides"]["uri"].as_str().map_or(base, |moved| moved.trim_end_matches('/'));
+    let moved = Url::parse(base).ok().filter(|it| may_move(&url, it)).ok_or_else(|| {
+        let base = without_secrets(base);
+        bad_file(format!(
+            "its catalog has moved to {base}, which is not followed; if that is right, name the table there"
+        ))
+    })?;
+    let mut reply = get(base, format!("{prefix}namespaces/{namespace}/tables/{table}"))?;
 
     let no_table = || {
         unreadable(format!("the catalog does not describe {}", percent_decode_str(name).decode_utf8_lossy()))
     };
     let metadata = reply.get_mut("metadata").ok_or_else(no_table)?.take();
     let folder = plain(metadata["location"].as_str().ok_or_else(no_table)?).trim_end_matches('/').to_owned();
-    if !may_name(&url, &folder) {
+    if !may_name(&moved, &folder) {
         return Err(bad_file(format!(
             "its catalog puts it at {}, which is not in a bucket",
             without_secrets(folder)
@@ -57,12 +65,20 @@ pub fn load_table(address: &str) -> Result<(Value, String)> {
 
 /// A catalog on another machine must not choose which of this machine's files are read.
 fn may_name(catalog: &Url, folder: &str) -> bool {
-    is_remote(folder)
-        || match catalog.host() {
-            Some(Host::Ipv4(address)) => address.is_loopback(),
-            Some(Host::Ipv6(address)) => address.is_loopback(),
-            host => host == Some(Host::Domain("localhost")),
-        }
+    is_remote(folder) || is_on_this_machine(catalog)
+}
+
+/// Nor may it have this machine's servers called, or the token sent in the clear.
+fn may_move(from: &Url, to: &Url) -> bool {
+    ["https", from.scheme()].contains(&to.scheme()) && (is_on_this_machine(from) || !is_on_this_machine(to))
+}
+
+fn is_on_this_machine(catalog: &Url) -> bool {
+    match catalog.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    }
 }
 
 /// The user's own token, or else one that is fetched with OAuth's client credentials.

@@ -56,8 +56,8 @@ fn arrow_field(column: &Value) -> Result<Field> {
     let data_type = match column["type"].as_str() {
         None => match column["type"]["fields"].as_array() {
             Some(fields) => DataType::Struct(fields.iter().map(arrow_field).collect::<Result<_>>()?),
-            // Lists and maps are stored as JSON.
-            None => DataType::Utf8,
+            // Lists and maps are stored as JSON, whatever they hold.
+            None => DataType::new_list(DataType::Utf8, true),
         },
         Some("boolean") => DataType::Boolean,
         Some("int") => DataType::Int32,
@@ -65,8 +65,9 @@ fn arrow_field(column: &Value) -> Result<Field> {
         Some("float") => DataType::Float32,
         Some("double") => DataType::Float64,
         Some("date") => DataType::Date32,
-        Some("string" | "uuid" | "time") => DataType::Utf8,
-        Some("fixed[16]") => DataType::FixedSizeBinary(16),
+        Some("string") => DataType::Utf8,
+        Some("time") => DataType::Time64(TimeUnit::Microsecond),
+        Some("uuid" | "fixed[16]") => DataType::FixedSizeBinary(16),
         Some(other) if other.starts_with("timestamp") => {
             DataType::Timestamp(TimeUnit::Microsecond, other.contains("tz").then(|| "UTC".into()))
         }

@@ -1,6 +1,6 @@
 //! What the start of a CSV file shows: its dialect, and where its table begins.
 
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use itertools::Itertools;
 
 use super::quoting::{Dialect, Quoting, Rewriter};
@@ -124,10 +124,35 @@ impl Sample {
         widths.counts().into_iter().map(|(width, rows)| (rows, width)).max()
     }
 
+    /// For a file of one column, in which an empty line under the first may as well be a NULL.
+    fn require_no_title(&self, start: &[u8], reading: &Reading) -> Result<()> {
+        let [first, second, third, ..] = &self.rows[..] else { return Ok(()) };
+        let is_settled = reading.options.text.skip_lines.is_some()
+            || reading.options.header == Some(false)
+            || reading.names(first.cell(0));
+        let stands_apart = second.follows_empty_line && !third.follows_empty_line;
+        if is_settled || !stands_apart || !first.cell(0).contains(' ') || is_number_or_date(second.cell(0)) {
+            return Ok(());
+        }
+        Err(self.maybe_title(start, 1))
+    }
+
+    fn maybe_title(&self, start: &[u8], header: usize) -> Error {
+        let lines = count_lines(&start[..self.rows[header].offset]);
+        let [first, header] =
+            [0, header].map(|row| format!("{:.60}", self.rows[row].filled().next().unwrap_or_default()));
+        bad_file(format!(
+            "its first line, which starts with {first:?}, may be a title above the table that starts with {header:?}; give \
+             --skip-lines {lines} to leave out what is above that, or --skip-lines 0 if the table starts at the first line"
+        ))
+    }
+
     /// Which row begins the table. Rows above it are left out only if they cannot be part of it.
     fn header(&self, start: &[u8], reading: &Reading) -> Result<usize> {
         let (rows, has_header) = (&self.rows, reading.options.header != Some(false));
-        let Some((_, width)) = self.usual_width() else { return Ok(0) };
+        let Some((_, width)) = self.usual_width() else {
+            return self.require_no_title(start, reading).map(|()| 0);
+        };
         let first_filled = rows.iter().position(|row| !row.is_blank()).unwrap_or(0);
         let is_column = |name| find(reading.columns.iter().map(|column| &column.name), name).is_some();
         match reading.options.text.skip_lines {
@@ -176,13 +201,7 @@ impl Sample {
             }
             None => titles,
         };
-        let lines = count_lines(&start[..rows[header].offset]);
-        Err(bad_file(format!(
-            "its first line, which starts with {:?}, may be a title above the table that starts with {:?}; give \
-             --skip-lines {lines} to leave out what is above that, or --skip-lines 0 if the table starts at the first line",
-            format!("{:.60}", rows[0].filled().next().unwrap_or_default()),
-            format!("{:.60}", rows[header].filled().next().unwrap_or_default()),
-        )))
+        Err(self.maybe_title(start, header))
     }
 }
 
@@ -232,7 +251,10 @@ fn guess_delimiter(start: &[u8], has_header: bool) -> Result<u8> {
     let is_used_alike =
         |&it: &u8| uses(first, it) > 0 && lines.iter().all(|line| uses(line, it) == uses(first, it));
     let most_used = DELIMITERS.into_iter().max_by_key(|&it| uses(first, it)).unwrap_or(b',');
-    let may_be = |&it: &u8| !has_header || uses(first, it) == uses(first, most_used);
+    // A name may have more commas than the header has delimiters.
+    let is_in_a_name =
+        lines.len() > 2 && lines[1..].iter().all(|line| uses(line, most_used) < uses(first, most_used));
+    let may_be = |&it: &u8| !has_header || is_in_a_name || uses(first, it) == uses(first, most_used);
     match DELIMITERS.into_iter().filter(may_be).filter(is_used_alike).collect::<Vec<_>>()[..] {
         [only] => Ok(only),
         [one, other, ..] => {

@@ -1,11 +1,13 @@
 //! CSV files: separated by commas, tabs, semicolons or bars, and quoted as in RFC 4180.
 //!
 //! As in DuckDB, an empty field is NULL, quoted or not. A blank line is a NULL too if there is one column, and is otherwise
-//! skipped. What a sheet has around its table is no data: see [`layout`] for what is above it, and [`totals`] for its sums.
+//! skipped. What a sheet has around its table is no data: see [`layout`] for what is above it, and [`labels`] and [`totals`] for its sums.
 
+mod labels;
 mod layout;
 mod quoting;
 mod records;
+mod sums;
 mod totals;
 
 use arrow::array::RecordBatch;
@@ -25,7 +27,12 @@ pub fn parse(records: &Records, bound: &[Option<usize>], assembly: &Assembly) ->
     let columns = wanted.map(|(field, at)| {
         let column = &assembly.reading.columns[at];
         let parsed = values::parse(records.column(field), column);
-        Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(records.first_row, column))?))
+        let parsed = parsed.map_err(|misfit| misfit.in_rows_from(records.first_row, column))?;
+        column.check_values(records.column(field).flatten())?;
+        if assembly.reading.options.text.trim_spaces.is_none() {
+            column.check_spaces(records.column(field).flatten())?;
+        }
+        Ok((at, parsed))
     });
     assembly.rows(columns.collect::<Result<_>>()?, records.len())
 }

@@ -57,6 +57,8 @@ pub struct WrittenDate {
     pub month_first: Option<NaiveDate>,
     year_first: Option<NaiveDate>,
     pub has_short_year: bool,
+    /// Whether its offset may be the end of a span, as in `08:00-10:00`.
+    pub may_be_span: bool,
     /// What follows the day in ISO 8601, or nothing.
     time: String,
 }
@@ -87,7 +89,10 @@ impl WrittenDate {
             _ => [day(c, b, a), day(c, a, b), day(a, b, c)],
         };
         day_first.or(month_first).or(year_first)?;
-        Some(Self { day_first, month_first, year_first, has_short_year, time: time_of(&found)? })
+        let span = || format!(" {}:{}{}", part("hour"), part("minute"), part("offset"));
+        let may_be_span =
+            part("offset").starts_with('-') && part("offset").contains(':') && value.ends_with(&span());
+        Some(Self { day_first, month_first, year_first, has_short_year, may_be_span, time: time_of(&found)? })
     }
 
     /// With no order given, it is read only if the order makes no difference.

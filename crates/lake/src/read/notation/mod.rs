@@ -21,6 +21,9 @@ pub struct Notation {
     pub dates: Option<DateStyle>,
     /// A year of two digits may stand anywhere in a date, so it is read only in an order that the user gave.
     pub has_short_years: bool,
+    /// Whether `08:00-10:00` is a time with an offset, which only the user can say.
+    #[serde(default)]
+    pub has_short_offsets: bool,
     /// Whether texts lose the spaces around them.
     pub trims: bool,
 }
@@ -61,6 +64,7 @@ impl Notation {
     pub fn date(&self, value: &str) -> Option<String> {
         match WrittenDate::parse(value) {
             Some(date) if date.has_short_year && !self.has_short_years => None,
+            Some(date) if date.may_be_span && !self.has_short_offsets => None,
             Some(date) => date.iso(self.dates),
             None if self.dates == Some(DateStyle::Serial) => dates::from_serial(&self.number(value)?),
             None => None,

@@ -4,6 +4,7 @@
 //! one column writes NULL, a file that ends inside a quoted field, and a stray quote, which swallows all up to the next.
 
 mod screening;
+mod summing;
 
 use std::collections::VecDeque;
 use std::io::BufRead;
@@ -11,6 +12,7 @@ use std::io::BufRead;
 use ballpark_error::{Error, Result};
 use csv_core::ReadRecordResult;
 
+use self::summing::Summing;
 use super::layout::{self, Layout};
 use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
 use crate::options::TextOptions;
@@ -38,7 +40,7 @@ impl Records {
         (self.bounds.len() - 1) / self.fields
     }
 
-    pub fn column(&self, field: usize) -> impl Iterator<Item = Option<&str>> {
+    pub fn column(&self, field: usize) -> impl Iterator<Item = Option<&str>> + Clone {
         let bounds = self.bounds.windows(2).skip(field).step_by(self.fields);
         bounds.map(|bounds| Some(&self.text[bounds[0]..bounds[1]]).filter(|value| !value.is_empty()))
     }
@@ -63,14 +65,19 @@ impl<'a> Rows<'a> {
         str::from_utf8(&self.text[self.bounds[at]..self.bounds[at + 1]]).unwrap_or_default().trim()
     }
 
-    /// Whether the last row's first field ends in a digit that the one above does not, as a running id does.
+    pub fn cells(self, row: usize) -> Vec<&'a str> {
+        (0..self.fields).map(|field| self.cell(row, field)).collect()
+    }
+
+    /// Whether the first field in which the last row differs from the one above is empty, as where a subtotal has no label.
     #[inline]
-    pub fn starts_with_new_number(self) -> bool {
-        let last_byte = |rows_back: usize| {
-            let at = self.bounds.len().checked_sub(1 + rows_back * self.fields)?;
-            self.text[self.bounds[at]..self.bounds[at + 1]].last()
-        };
-        matches!((last_byte(1), last_byte(2)), (Some(own @ b'0'..=b'9'), Some(above)) if own != above)
+    pub fn last_lacks_a_key(self) -> bool {
+        let above = Self { bounds: &self.bounds[..self.bounds.len() - self.fields], ..self };
+        let differing =
+            || self.last_cells().zip(above.last_cells()).enumerate().find(|(_, (own, above))| own != above);
+        // After the first field, a number that is missing is more likely an amount.
+        above.bounds.len() > 1
+            && matches!(differing(), Some((field, ([], [first, ..]))) if field == 0 || !first.is_ascii_digit())
     }
 
     #[inline]
@@ -96,9 +103,8 @@ pub struct RecordReader {
     footer: VecDeque<bool>,
     /// The first fault, with the count of rows read up to it. It is forgiven if it turns out to be in the footer.
     fault: Option<(u64, Error)>,
-    /// The number of the row that follows the last row of totals.
-    after_totals: Option<u64>,
-    has_ended: bool,
+    summing: Summing,
+    pub has_ended: bool,
     /// The header's fields, end to end. Files that were joined by `cat` repeat it.
     header: Option<Vec<u8>>,
     file: Text,
@@ -131,7 +137,7 @@ impl RecordReader {
             rows_read: 0,
             footer: VecDeque::new(),
             fault: None,
-            after_totals: None,
+            summing: Summing::new(reading),
             has_ended: false,
             header: None,
             cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
@@ -152,7 +158,9 @@ impl RecordReader {
         let mut names = reading.field_names.clone();
         names.resize(fields, String::new());
         if has_header {
-            reader.header = Some(reader.text.clone()).filter(|_| fields > 1);
+            // A list of words may have its own name among them.
+            reader.header = Some(reader.text.clone())
+                .filter(|it| fields > 1 || reading.options.header.is_none() && !it.is_empty());
             let header = reader.take_rows(1)?;
             let name = |field| header.column(field).flatten().collect::<String>().trim().to_owned();
             names = (0..fields).map(name).collect();
@@ -193,6 +201,9 @@ impl RecordReader {
         }
         let rows = self.rows().len();
         let held = if self.has_ended { 0 } else { (rows / 2).min(HELD_ROWS).max(least_held) };
+        if !self.has_ended {
+            self.sum_up(rows - held);
+        }
         let records = self.take_rows(rows - held)?;
         for field in self.names.len()..self.fields {
             if let Some(row) = records.column(field).position(|it| it.is_some_and(|it| !it.trim().is_empty()))
@@ -230,7 +241,12 @@ impl RecordReader {
                 None => return Ok(false),
                 Some(b'\n') if self.after_return => self.consume(1),
                 Some(b'\n' | b'\r') if self.fields == 1 => {
+                    let is_second_return = self.after_return;
                     self.consume(1);
+                    // On Windows, Python ends each line in CR CR LF.
+                    if is_second_return && unread(&mut self.file)?.starts_with(b"\n") {
+                        continue;
+                    }
                     self.bounds.push(self.text.len());
                     return Ok(true);
                 }

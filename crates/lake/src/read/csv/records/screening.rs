@@ -2,10 +2,12 @@
 
 use ballpark_error::{Error, Result};
 
-use super::{RecordReader, Rows, row_name};
+use super::summing::totals_error;
+use super::{RecordReader, row_name};
 use crate::bad_file;
 use crate::options::Treatment;
-use crate::read::csv::totals;
+use crate::read::csv::labels;
+use crate::read::csv::totals::Verdict;
 use crate::read::sniff::BYTE_ORDER_MARK;
 use crate::survey::is_number_or_date;
 
@@ -18,13 +20,8 @@ impl RecordReader {
             && row.first().is_some_and(|byte| !byte.is_ascii_whitespace())
             && self.options.skip_footer.is_none()
             && !self.starts_another_file(row)
-            && !self.is_total();
+            && self.judge_newest() == Verdict::Data;
         if is_ordinary { Ok(()) } else { self.admit_unusual(before) }
-    }
-
-    #[inline]
-    fn is_total(&self) -> bool {
-        self.options.totals != Some(Treatment::Keep) && totals::is_labelled(self.rows())
     }
 
     fn admit_unusual(&mut self, before: usize) -> Result<()> {
@@ -39,10 +36,11 @@ impl RecordReader {
         let (is_kept, fault) = if found != self.fields {
             (false, Some(ragged_error(row, found, self.fields)))
         } else if self.starts_another_file(row) {
-            let advice = "load files that each have one as they are, not joined";
+            let or_else = if found == 1 { ", or give --header yes if it is a value" } else { "" };
+            let advice = format!("load files that each have one as they are, not joined{or_else}");
             (false, Some(bad_file(format!("it repeats the header or a byte order mark; {advice}"))))
-        } else if self.is_total() {
-            self.after_totals = Some(self.row_at(before));
+        } else if self.is_totals(self.judge_newest(), self.rows().len() - 1)? {
+            self.note_totals(self.rows().len() - 1);
             (false, self.options.totals.is_none().then(totals_error))
         } else {
             (true, None)
@@ -75,47 +73,18 @@ impl RecordReader {
             self.require_no_notes()?;
             self.require_no_statistics()?;
         }
-        if self.options.totals == Some(Treatment::Keep) {
-            return Ok(());
-        }
-        if totals::last_adds_up(self.rows(), self.next_row == 1) {
-            let before = self.bounds.len() - self.fields;
-            match self.options.totals {
-                None => return Err(totals_error().during(row_name(self.row_at(before)))),
-                // The row above the totals is data, whatever it adds up to.
-                Some(_) if self.after_totals == Some(self.row_at(self.bounds.len())) => {}
-                Some(_) => self.truncate(before),
-            }
-            return Ok(());
-        }
+        self.screen_last_row()?;
         self.screen_first_row()
-    }
-
-    /// Drops or refuses totals on top of the table, before the first batch is given out.
-    pub(super) fn screen_first_row(&mut self) -> Result<()> {
-        if self.next_row == 1
-            && self.after_totals.is_none()
-            && self.options.totals != Some(Treatment::Keep)
-            && totals::first_adds_up(self.rows(), self.has_ended)
-        {
-            if self.options.totals.is_none() {
-                return Err(totals_error().during(row_name(1)));
-            }
-            self.drop_first(1);
-        }
-        Ok(())
     }
 
     /// An average below the totals is no data either, and would keep the totals from being judged as the last row.
     fn require_no_statistics(&self) -> Result<()> {
-        let count = totals::count_statistics(self.rows());
+        let count = labels::count_statistics(self.rows());
         if count == 0 || self.options.totals == Some(Treatment::Keep) {
             return Ok(());
         }
-        let before = self.bounds.len() - count * self.fields;
-        let above = Rows { bounds: &self.bounds[..before], ..self.rows() };
-        if self.after_totals != Some(self.row_at(before)) && !totals::last_adds_up(above, self.next_row == 1)
-        {
+        let above = self.rows().len() - count;
+        if !self.follows_totals(above) && !self.ends_in_totals(above)? {
             return Ok(());
         }
         Err(bad_file(format!(
@@ -137,7 +106,10 @@ impl RecordReader {
             return Ok(());
         }
         let (text, number) = (rows.cell(first, 0), self.next_row + first as u64);
-        if self.after_gap != Some(number) && (rows.fields == 2 || !text.contains(' ')) {
+        // Beside only one other column, a name with no amount is nothing unusual.
+        let is_prose =
+            if rows.fields == 2 { text.contains(": ") || text.starts_with('*') } else { text.contains(' ') };
+        if self.after_gap != Some(number) && !is_prose && !self.ends_in_totals(first)? {
             return Ok(());
         }
         let advice = format!("give --skip-footer {notes} to leave it out, or --skip-footer 0 if it is data");
@@ -158,13 +130,8 @@ fn ragged_error(row: &[u8], found: usize, fields: usize) -> Error {
     let advice = match row {
         [b'#', ..] => "if it is a comment, give --comment '#'",
         _ => {
-            "mend it, or leave out what is above the header with --skip-lines, and what is below the table with --skip-footer"
+            "mend it, name another --delimiter, or leave out what is above the header with --skip-lines, and what is below the table with --skip-footer"
         }
     };
     bad_file(format!("it has {found} fields, and the first line {fields}; {advice}"))
-}
-
-fn totals_error() -> Error {
-    let advice = "give --totals skip to leave such rows out, or --totals keep if they are data";
-    bad_file(format!("it looks like a row of totals, which would count other rows twice; {advice}"))
 }

@@ -1,0 +1,93 @@
+//! The version of a file, as a table's record of its files keeps it, and what a later listing makes of that record.
+//!
+//! | File | Version |
+//! |---|---|
+//! | Local | `bytes-modified@changed` |
+//! | In a store | Its ETag |
+//! | Of a Delta or Iceberg table | `bytes@fields#stamp^owner` |
+//!
+//! A record that an earlier release made may lack any part after the first.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{File, Listing, folder};
+use crate::findings::without_findings;
+
+pub(crate) const VERSION_MARK: char = '@';
+/// The stamp tells a table's file from an earlier one of its name and size.
+pub(super) const STAMP_MARK: char = '#';
+/// The owner is a hash of the table's folder. Where a file lies does not say whose it is.
+const OWNER_MARK: char = '^';
+
+impl Listing {
+    /// Whether a file that it lacks, and that was loaded at a `recorded` version, was one of this source's.
+    pub fn has_lost(&self, name: &str, recorded: &str) -> bool {
+        let Some(folder) = &self.table_folder else { return self.would_find(name) };
+        let recorded = without_findings(recorded);
+        match recorded.split_once(OWNER_MARK) {
+            Some((_, owner)) => owner == self.owner(),
+            None => {
+                let is_a_tables =
+                    recorded.split_once(VERSION_MARK).is_some_and(|(_, fields)| fields.contains('-'));
+                is_a_tables && name.strip_prefix(folder).is_some_and(|below| below.starts_with('/'))
+            }
+        }
+    }
+
+    /// Whether one of its folders or patterns would have a file of this name, if it were there.
+    pub(crate) fn would_find(&self, name: &str) -> bool {
+        self.searched.iter().any(|(folder, pattern)| folder::would_match(folder, pattern.as_deref(), name))
+    }
+
+    /// Whether one of its files has the rows that it had at a `recorded` version.
+    pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
+        let recorded = without_findings(recorded);
+        if !self.is_table() {
+            return version == recorded || cut(version, VERSION_MARK).0 == recorded;
+        }
+        let [(version, stamp), (recorded, its_stamp)] =
+            [version, recorded].map(|it| cut(cut(it, OWNER_MARK).0, STAMP_MARK));
+        let (file, fields) = cut(recorded, VERSION_MARK);
+        file == cut(version, VERSION_MARK).0
+            && (its_stamp.is_none() || its_stamp == stamp)
+            && fields.is_none_or(|fields| self.still_has_fields(fields))
+    }
+
+    /// Differs whenever any of its rows or columns may.
+    pub fn version(&self) -> u64 {
+        xxh3_64(format!("{:?} {:?}", File::versions(&self.files), self.declared).as_bytes())
+    }
+
+    /// Completes versions that have only their bytes and their stamp.
+    pub(super) fn mark_as_the_tables(&self, files: &mut [File]) {
+        let last = self.fields.keys().next_back().copied().unwrap_or(0);
+        let (fields, owner) = (self.version_of_fields(last, self.fields.get(&0)), self.owner());
+        for File { version, .. } in files {
+            version.insert_str(cut(version, STAMP_MARK).0.len(), &format!("{VERSION_MARK}{fields}"));
+            *version += &format!("{OWNER_MARK}{owner}");
+        }
+    }
+
+    fn owner(&self) -> String {
+        format!("{:x}", xxh3_64(self.table_folder.as_deref().unwrap_or_default().as_bytes()))
+    }
+
+    /// A Delta table's nameless field 0 speaks only to files that know of no other, so to the rest it may come or go.
+    fn still_has_fields(&self, recorded: &str) -> bool {
+        let Ok(last) = cut(recorded, '-').0.parse() else { return false };
+        let is_with = |zeroth| self.version_of_fields(last, zeroth) == recorded;
+        let nameless = String::new();
+        is_with(self.fields.get(&0)) || last > 0 && (is_with(None) || is_with(Some(&nameless)))
+    }
+
+    /// A field that is renamed or dropped changes what a file's rows are. One that is added later has a higher id, and does not.
+    fn version_of_fields(&self, last: i32, zeroth: Option<&String>) -> String {
+        let others = self.fields.range(..=last).filter(|(id, _)| **id != 0);
+        let fields = Vec::from_iter(zeroth.map(|name| (&0, name)).into_iter().chain(others));
+        format!("{last}-{:x}", xxh3_64(format!("{fields:?}").as_bytes()))
+    }
+}
+
+fn cut(version: &str, mark: char) -> (&str, Option<&str>) {
+    version.split_once(mark).map_or((version, None), |(before, after)| (before, Some(after)))
+}
