@@ -16,3 +16,6 @@ a guess of its rows was right. With `staging`, the rows went among those that th
 **Who tried to break it.** A second engineer, who did not write it, sent a closed table's load id in five loads and two publications into other names, and reached
 nothing of it. Ten repeats after a renaming doubled no row. But an id that is sent to the table's old name still tells its new one, and a refused repeat can be told
 that nothing was loaded though its first attempt is in.
+
+**Later (W26).** That last message was confirmed. A load whose table has gone by its name first looks in the history for its own id, and says that it went in.
+The test is `test_W26_*` in `tests/defects/test_sources.py`.

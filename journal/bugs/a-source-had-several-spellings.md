@@ -11,3 +11,6 @@
 **Test.** Those with these ids in tests/defects/test_sync.py and test_sources.py.
 
 **Cost.** A table's file that an earlier release recorded counts as the table's only under its folder. If one that lay elsewhere goes, `sync` refuses until a `load --replace`. An earlier release's `sync` takes the longer versions for changed files. An export makes one more request.
+
+**Twins.** A model tester of the clients found that Azure's ETag has two spellings, with quotes and without (CB21). Quotes are left out of the comparison. An object's size is
+part of its version, for stores that give all objects one tag. A `sync` in one part drops the parts that an earlier one left.

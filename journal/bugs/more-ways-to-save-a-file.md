@@ -11,3 +11,6 @@
 **Test.** Those with these ids in tests/defects/test_guesses.py.
 
 **Cost.** `2026-03-01 08:00-05:00` needs `--type`. A list of one column that has its own name as a value needs `--header yes`.
+
+**Also mended**, from what that tester saw and wrote no test for: a line of dashes under the header, an empty line below the footer of one column, HTML after an empty line,
+and a column of `--type VARCHAR` that counted as proof of a decimal point.

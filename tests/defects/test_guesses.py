@@ -248,3 +248,20 @@ def test_W07_skip_takes_no_key_with_a_dot_for_a_field(up, tmp_path, before):
     cluster, text = up(SMALL), '{"n": 1}\n' * before + '{"n": 2, "a.b": 5, "a": {"c": 6}}\n'
     cluster.run("load", "t", write(tmp_path / "a.jsonl", text), "--skip", "a")
     assert cluster.sql("SELECT * FROM t WHERE n = 2") == [[2, 5]]
+
+
+def test_what_a_database_shell_prints_around_a_list_is_no_data(up):
+    cluster, printed = up(SMALL), "name\n-----\nAlder\nBirch\n(2 rows)\n\n"
+    assert "--skip-after-header 1" in refusal(cluster, "load", "t", "-", input=printed)
+    cluster.run("load", "t", "-", "--skip-after-header", "1", "--skip-footer", "1", input=printed)
+    assert cluster.sql("SELECT name FROM t ORDER BY 1") == [["Alder"], ["Birch"]]
+
+
+def test_a_page_under_a_blank_line_is_no_csv(up, tmp_path):
+    page = write(tmp_path / "a.csv", "\n<!DOCTYPE html>\n<p>Sign in</p>\n")
+    assert "it is HTML" in refusal(up(SMALL), "load", "t", page)
+
+
+def test_a_column_that_is_named_text_shows_no_decimal_point(up):
+    text = "pos;kg\n1.1;1.234\n1.2;2.345\n"
+    assert "--decimal" in refusal(up(SMALL), "load", "t", "-", "--type", "pos=VARCHAR", input=text)

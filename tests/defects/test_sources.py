@@ -14,12 +14,14 @@ import pyarrow.parquet as pq
 import pytest
 import sources
 import test_lake
+from harness import Refused
 from mock_store import s3_error, serving
 from pyiceberg.catalog.rest import RestCatalog
 from pyroaring import BitMap64
 from sources import accepts, answer, refusal, types, value, write
 from test_lake import SMALL, iceberg
 from test_lake_tables import delta_commit
+from test_operations import stream
 from werkzeug.wrappers import Response
 
 bucket, embedded, idle_clusters, up = sources.bucket, test_lake.embedded, test_lake.idle_clusters, test_lake.up
@@ -189,3 +191,16 @@ def test_W30_no_request_goes_to_where_a_store_redirects(up, bucket):
     bucket.fault = redirect
     assert "redirect" in refusal(cluster, "load", "t", "s3://lake/open/a.csv", env=bucket.variables)
     assert "/lake/closed" not in asked
+
+
+def test_W26_a_repeat_is_not_told_that_nothing_was_loaded_once_its_table_is_closed(up):
+    cluster, rows = up("--workers 1"), stream(pa.table({"n": [1]}))
+    cluster.sql("CREATE TABLE t (n BIGINT)")
+    before = json.load(cluster.http("GET", "/v1/tables/t/sources"))
+    path = f"/v1/tables/t/load?load_id=job&table_id={before['table_id']}&since={before['snapshot']}"
+    cluster.http("POST", path, rows, cluster.tokens["loader"]).read()
+    cluster.sql("ALTER TABLE t RENAME TO payroll")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    with pytest.raises(Refused, match="load job went into t") as refused:
+        cluster.http("POST", path, rows, cluster.tokens["loader"])
+    assert "payroll" not in str(refused.value)

@@ -15,7 +15,7 @@ import pytest
 import sources
 import test_lake
 from harness import BINARY, eventually
-from sources import answer, following, follows_to, refusal, value, write
+from sources import MANY, answer, following, follows_to, refusal, value, write
 from test_lake import SMALL, iceberg
 from werkzeug.wrappers import Response
 
@@ -354,3 +354,31 @@ def test_a_record_of_an_earlier_release_is_read_in_one_spelling(up, bucket):
     for source in ("s3a://lake/in", "s3://lake//in/"):
         cluster.run("sync", "t", source, env=bucket.variables)
         assert value(cluster, "SELECT SUM(kg) FROM t") == 75
+
+
+def test_CB21_a_tag_is_the_same_without_its_quotes_but_not_at_another_size(up, bucket):
+    cluster, listed = up(SMALL), {"size": 5}
+    bucket.put("in/a.csv", b"kg\n5\n")
+    tag = bucket.client.head_object(Bucket="lake", Key="in/a.csv")["ETag"].strip('"')
+    cluster.run("load", "t", "s3://lake/in/a.csv", env=bucket.variables)
+
+    def listing(request):
+        entry = f"<Key>in/a.csv</Key><ETag>{tag}</ETag><Size>{listed['size']}</Size>"
+        entry += "<LastModified>2026-01-01T00:00:00Z</LastModified>"
+        return request.args.get("prefix") == "in/" and Response(
+            f"<ListBucketResult><Contents>{entry}</Contents></ListBucketResult>"
+        )
+
+    bucket.fault = listing
+    assert "in step" in cluster.run("sync", "t", "s3://lake/in", env=bucket.variables).stdout
+    listed["size"] = 8
+    assert "has changed" in refusal(cluster, "sync", "t", "s3://lake/in", env=bucket.variables)
+
+
+def test_a_sync_in_one_part_clears_away_the_parts_of_one_that_failed(up, tmp_path):
+    cluster, large = up(SMALL), write(tmp_path / "in/1.csv", "n\n" + "1234567\n" * 140_000)
+    torn = write(tmp_path / "in/2.csv", "n\n" + "1\n" * MANY + "1,2\n")
+    assert "kept aside" in refusal(cluster, "sync", "t", large.parent, "--checkpoint-every", "1")
+    torn.unlink()
+    cluster.run("sync", "t", large.parent)
+    assert [it["name"] for it in json.load(cluster.http("GET", "/v1/status"))["tables"]] == ["t"]

@@ -138,3 +138,9 @@ def test_W14_a_subtotal_is_known_by_its_sum_wherever_it_is(cluster, size, subtot
 def test_a_carrier_with_one_amount_that_adds_up_is_not_dropped(cluster):
     text = "carrier,trucks,kg\nAlder,2,120\nBirch,3,35\nTotal Quality Logistics,5,410\n"
     assert "--totals keep" in refusal(cluster, "load", "t", "-", "--totals", "skip", input=text)
+
+
+def test_a_word_for_totals_may_be_an_ordinary_value(cluster):
+    text = "id,refund,eur\n1,total,10\n2,total,10\n3,partial,20\n4,total,15\n"
+    cluster.run("load", "t", "-", input=text)
+    assert value(cluster, "SELECT COUNT(*) FROM t") == 4

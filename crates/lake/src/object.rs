@@ -112,8 +112,9 @@ impl Object {
                 let block = block.load(Ordering::Relaxed);
                 let start = offset - offset % block;
                 let range = start..self.bytes.min(start + block);
-                let options =
-                    GetOptions::new().with_range(Some(range.clone())).with_if_match(self.version.clone());
+                let tag =
+                    self.version.as_deref().map(|it| it.rsplit_once(VERSION_MARK).map_or(it, |(tag, _)| tag));
+                let options = GetOptions::new().with_range(Some(range.clone())).with_if_match(tag);
                 let fetch = || wait(async { store.get_opts(key, options).await?.bytes().await });
                 let failed = |error| match error {
                     object_store::Error::NotFound { .. } => gone(),

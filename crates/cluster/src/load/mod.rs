@@ -160,12 +160,14 @@ impl Coordinator {
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
             return self.witness_load(loaded.snapshot).await.map(|()| loaded);
         }
-        snapshot.expect_table(&request.table, request.table_id)?;
-        if request.table_id.is_none() && request.since.is_none() {
+        let expected = snapshot.expect_table(&request.table, request.table_id);
+        // An earlier attempt may be in a table that its sender can no longer reach.
+        if expected.is_err() || request.table_id.is_none() && request.since.is_none() {
             let may_read = |name: &str| writer.is_none_or(|it| it.may_read(&history.latest().access, name));
             history.require_not_renamed(&request.table, &id, may_read)?;
         }
         drop(history);
+        expected?;
         self.require_hosts(&snapshot)?;
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());

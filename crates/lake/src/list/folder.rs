@@ -11,7 +11,7 @@ use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
-use super::partitions_of;
+use super::{VERSION_MARK, partitions_of};
 use crate::object::local_version;
 use crate::odd_keys::is_odd;
 use crate::store::{failure, if_readable, is_remote, split, store_of, wait};
@@ -253,7 +253,11 @@ fn remote(bucket: &str, object: ObjectMeta) -> File {
         place: format!("{bucket}/{}", object.location),
         bytes: object.size,
         is_mutable: object.e_tag.is_some(),
-        version: object.e_tag.unwrap_or_else(|| format!("{}-{}", object.size, object.last_modified)),
+        version: match object.e_tag {
+            // Some stores give every object the same one.
+            Some(tag) => format!("{tag}{VERSION_MARK}{}", object.size),
+            None => format!("{}-{}", object.size, object.last_modified),
+        },
         ..File::default()
     }
 }

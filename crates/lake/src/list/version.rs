@@ -3,7 +3,7 @@
 //! | File | Version |
 //! |---|---|
 //! | Local | `bytes-modified@changed` |
-//! | In a store | Its ETag |
+//! | In a store | `ETag@bytes` |
 //! | Of a Delta or Iceberg table | `bytes@fields#stamp^owner` |
 //!
 //! A record that an earlier release made may lack any part after the first.
@@ -43,7 +43,9 @@ impl Listing {
     pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
         let recorded = without_findings(recorded);
         if !self.is_table() {
-            return version == recorded || cut(version, VERSION_MARK).0 == recorded;
+            // Azure puts an ETag in quotes, but not in a listing.
+            let [version, recorded] = [version, recorded].map(|it| it.replace('"', ""));
+            return version == recorded || cut(&version, VERSION_MARK).0 == recorded;
         }
         let [(version, stamp), (recorded, its_stamp)] =
             [version, recorded].map(|it| cut(cut(it, OWNER_MARK).0, STAMP_MARK));

@@ -192,8 +192,10 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let columns =
         cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
             let column = &reading.columns[at];
-            let is_json =
-                column.logical_type == Some(LogicalType::Json) || reading.options.is_named_json(&column.name);
+            let is_json = match column.origin {
+                Origin::Named => reading.options.is_named_json(&column.name),
+                _ => column.logical_type == Some(LogicalType::Json),
+            };
             let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
             // Whichever notation the strings have, a number of JSON has a decimal point.
             let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);

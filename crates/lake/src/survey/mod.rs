@@ -105,7 +105,12 @@ fn survey_to(
         name: field.name().clone(),
         logical_type: LogicalType::of(field),
         data_type: field.data_type().clone(),
-        origin: Origin::Given,
+        origin: match field.data_type().is_string()
+            && options.earlier.has_open(Finding::Untyped, field.name())
+        {
+            true => Origin::Unseen,
+            false => Origin::Given,
+        },
         nulls: Vec::new(),
         notation: Default::default(),
         guess: Guess::default(),

@@ -321,9 +321,8 @@ impl Job<'_> {
                 .await?;
         }
         let mut files = self.files.clone();
-        if let Some(first) = files.first_mut() {
-            first.findings = findings.clone();
-        }
+        let first = files.iter_mut().filter(|file| file.name() == self.files[0].name());
+        first.for_each(|file| file.findings = findings.clone());
         self.send(reading, &files, id).await
     }
 }

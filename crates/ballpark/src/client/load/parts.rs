@@ -109,7 +109,20 @@ impl Job<'_> {
             courier.in_parts(load, files, part_bytes).await
         };
         courier.bar.finish_and_clear();
+        // The rows are in, whatever becomes of this.
+        if is_whole && outcome.is_ok() && self.files_seen.is_some() {
+            _ = self.drop_spare_parts().await;
+        }
         outcome
+    }
+
+    /// A sync that was killed or overtaken may have left some, of files that the table has had since.
+    async fn drop_spare_parts(&self) -> Result<()> {
+        let name = staging_name(&self.target.table, &self.staging_key());
+        if self.client.sources(&name, None).await?.table_id.is_none() {
+            return Ok(());
+        }
+        self.client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name))).await
     }
 }
 

@@ -98,7 +98,9 @@ pub fn judge_subtotal(cells: &[&str], label: Option<usize>, group: &Others) -> V
             .filter(|&(field, total)| total != 0.0 && !(group.len() > 1 && is_key(field)));
         let totals = totals.collect_vec();
         // Beside a clear label, some may be averages. But those before it may be ids.
-        let telling = totals.iter().filter(|(field, _)| names_it || is_bare && Some(*field) > label);
+        let telling = totals
+            .iter()
+            .filter(|(field, _)| group.len() > 1 && (names_it || is_bare && Some(*field) > label));
         telling.map(judge).chain(totals.iter().map(judge).min()).max().unwrap_or(Verdict::Data)
     };
     verdict(MARKS[0]).max(verdict(MARKS[1]))

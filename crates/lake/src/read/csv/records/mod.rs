@@ -199,6 +199,7 @@ impl RecordReader {
                 false => self.end()?,
             }
         }
+        self.require_no_rule()?;
         let rows = self.rows().len();
         let held = if self.has_ended { 0 } else { (rows / 2).min(HELD_ROWS).max(least_held) };
         if !self.has_ended {

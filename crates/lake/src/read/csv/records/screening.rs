@@ -68,13 +68,37 @@ impl RecordReader {
     pub(super) fn end(&mut self) -> Result<()> {
         self.has_ended = true;
         let footer_rows = self.footer.iter().filter(|is_kept| **is_kept).count();
-        self.truncate(self.bounds.len() - footer_rows * self.fields);
+        // Empty lines are rows if there is one column, but not those below a footer.
+        let is_below_footer =
+            |&row: &usize| footer_rows > 0 && self.fields == 1 && self.rows().cell(row, 0).is_empty();
+        let blank_rows = (0..self.rows().len()).rev().take_while(is_below_footer).count();
+        self.truncate(1 + self.rows().len().saturating_sub(footer_rows + blank_rows) * self.fields);
         if self.options.skip_footer.is_none() {
             self.require_no_notes()?;
             self.require_no_statistics()?;
         }
         self.screen_last_row()?;
         self.screen_first_row()
+    }
+
+    /// sqlcmd draws a line of dashes under its header.
+    pub(super) fn require_no_rule(&self) -> Result<()> {
+        if self.next_row != 1
+            || self.rows().len() == 0
+            || self.header.is_none()
+            || self.options.skip_after_header.is_some()
+        {
+            return Ok(());
+        }
+        let cells = self.rows().cells(0);
+        if cells.iter().any(|it| it.is_empty() || it.contains(|letter| letter != '-'))
+            || cells.iter().all(|it| it.len() < 3)
+        {
+            return Ok(());
+        }
+        let advice = "give --skip-after-header 1 to leave it out, or --skip-after-header 0 if it is data";
+        Err(bad_file(format!("it has only dashes, and may be a line under the header; {advice}"))
+            .during(row_name(1)))
     }
 
     /// An average below the totals is no data either, and would keep the totals from being judged as the last row.
