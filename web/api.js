@@ -69,6 +69,8 @@ export async function* updates(query, signal, last) {
       cancelling ??= cancel(last.query_id).catch((error) => {
         // A cancel that did not get through is sent again with the next update.
         if (error.transient !== false) cancelling = undefined;
+        // If it is refused, as when the token has run out, only hanging up can stop the change.
+        else if (!['committing', 'committed', 'unknown_query'].includes(error.code)) connection.abort(new Error(error.message));
       });
     }
   };

@@ -46,6 +46,14 @@ class Interrupted(KeyboardInterrupt):
         }[self.committed]
 
 
+def _refusal(reply: HTTPResponse) -> Exception:
+    """A reply that is not a coordinator's is a proxy's, which could not reach one."""
+    try:
+        return Error(**json.load(reply)["error"])
+    except (ValueError, KeyError, TypeError):
+        return HTTPException(f"{reply.status} {reply.reason}")
+
+
 class Coordinators:
     def __init__(self, urls: Sequence[str], token: str, ca: str | None) -> None:
         if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in urls):
@@ -98,7 +106,7 @@ class Coordinators:
                 connection.request(method, urlsplit(url).path.rstrip("/") + path, body, headers)
             with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:
-                    raise Error(**json.load(reply)["error"])
+                    raise _refusal(reply)
                 yield reply
         except (OSError, HTTPException, json.JSONDecodeError) as cause:
             self._failed_at[url] = time.monotonic()

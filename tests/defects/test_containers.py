@@ -2,6 +2,8 @@
 
 import datetime
 import pickle
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import ballpark
 import numpy
@@ -75,3 +77,18 @@ def test_sound_containers_load(cluster, client):
 def test_an_error_crosses_to_another_process():
     error = pickle.loads(pickle.dumps(ballpark.Error("overloaded", "wait", transient=True)))
     assert (error.code, str(error), error.transient) == ("overloaded", "wait", True)
+
+
+class BrokenProxy(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.wfile.write(b'HTTP/1.0 502 Bad Gateway\r\n\r\n{"message": "Bad Gateway"}')
+
+
+def test_a_proxy_that_fails_in_json_counts_as_unreachable():
+    with ThreadingHTTPServer(("127.0.0.1", 0), BrokenProxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with pytest.raises(ballpark.Error, match="502") as failure:
+            ballpark.Client(f"http://127.0.0.1:{proxy.server_port}", "any").query("SELECT 1").exact()
+        proxy.shutdown()
+    assert failure.value.transient

@@ -164,7 +164,9 @@ def company(up, provider, tmp_path):
     cluster = with_payroll(up, *(f"--oidc-{flag}" for flag in flags))
 
     def sign_in(*groups):
-        claims = json.dumps({"email": "eve@example.com", "email_verified": True, "groups": groups})
+        claims = json.dumps(
+            {"email": "eve@example.com", "email_verified": True, "groups": groups[0] if len(groups) == 1 else groups}
+        )
         visit("PUT", f"{provider}/users/eve", claims, **{"Content-Type": "application/json"})
         begun = visit("GET", f"{cluster.urls[0]}/sign-in?console={cluster.urls[0]}/")
         back = visit("POST", begun["Location"], "sub=eve", **{"Content-Type": "application/x-www-form-urlencoded"})
@@ -188,3 +190,32 @@ def test_a_view_goes_by_the_groups_of_its_authors_last_sign_in(company):
     for groups in (["staff", "hr"], ["staff"], ["staff", "hr"], []):
         sign_in(*groups)
         assert may(cluster, ada, "SELECT pay FROM hers") == ("hr" in groups)
+
+
+def test_no_sign_in_escapes_the_limit_of_a_group(company):
+    cluster, sign_in = company
+    cluster.sql("ALTER USER ALL SET max_queries = 10")
+    cluster.sql("ALTER USER contractors SET max_queries = 0")
+    assert sign_in("staff"), "this provider writes a lone group with no list"
+    assert not sign_in("staff", "contractors", "public")
+    file = cluster.dir / "credentials/tokens"
+    away = file.rename(cluster.folder / "tokens")
+    assert not sign_in("staff", "contractors")
+    away.rename(file)
+
+
+def test_an_export_is_done_in_the_history_only_once_it_is_whole(up, tmp_path):
+    cluster = with_payroll(up)
+    cluster.run("export", "payroll", tmp_path / "whole.parquet")
+    cluster.kill("worker-0")
+    cluster.http("POST", "/v1/export", {"table": "payroll"}).close()
+    spool = cluster.dir / "data/coordinator-0"
+    eventually(lambda: sum(it.read_bytes().count(b'"export"') for it in spool.glob("history/*")) == 2)
+    cluster.start("worker-0")
+    ask = "SELECT outcome = 'done' FROM query_history WHERE action = 'export' ORDER BY began"
+
+    def outcomes():
+        with suppress(Refused):
+            return cluster.sql(ask)
+
+    assert eventually(outcomes) == [[True], [False]]

@@ -12,8 +12,8 @@ from harness import BINARY, eventually
 
 
 @contextmanager
-def script(cluster, text):
-    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+def script(cluster, text, token=None):
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": token or cluster.token}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
     with subprocess.Popen([BINARY, "query"], env=variables, **pipes) as process:
         try:
@@ -50,6 +50,22 @@ def test_ctrl_c_ends_a_script_that_waits_for_its_next_line(up):
         assert process.wait(30) != 0
 
 
+def test_ctrl_c_hangs_up_if_its_cancel_is_refused(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT range AS n FROM range(100)")
+    file = cluster.dir / "credentials/tokens"
+    others, token = file.read_text(), cluster.issue("ops", "admin")
+    cluster.pause("worker-0")
+    with script(cluster, "DELETE FROM t WHERE n % 2 = 0;\n", token) as process:
+        process.stdout.readline()
+        file.write_text(others)
+        process.send_signal(signal.SIGINT)
+        assert process.wait(30) != 0
+    eventually(lambda: "DELETE" not in cluster.http("GET", "/v1/status").read().decode())
+    cluster.resume("worker-0")
+    cluster.check("SELECT COUNT(*) FROM t")
+
+
 def test_a_change_over_flight_sql_runs_once_for_each_row_of_parameters(up):
     cluster = up("--workers 1")
     cluster.sql("CREATE TABLE t (id BIGINT)")
@@ -61,4 +77,6 @@ def test_a_change_over_flight_sql_runs_once_for_each_row_of_parameters(up):
         with pytest.raises(db.Error, match="one row at a time"):
             cursor.executemany("INSERT INTO t VALUES (2)", pa.table({"id": [1, 2, 3]}))
         cursor.executemany("INSERT INTO t VALUES (3)", None)
+        with pytest.raises(db.Error, match="more values"):
+            cursor.execute("DELETE FROM t WHERE id NOT IN ($1)", [1, 2, 3])
     assert cluster.sql("SELECT id FROM t") == [[3]]

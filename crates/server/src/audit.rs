@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Update};
 use ballpark_error::{Error, Result};
+use futures::Stream;
 
 use crate::gateway::Gateway;
 
@@ -33,7 +34,21 @@ impl Audit {
     pub async fn of<T>(&mut self, action: impl Future<Output = Result<T>>) -> Result<T> {
         let outcome = action.await.inspect_err(|error| self.refused(error));
         self.unfinished = None;
-        outcome.inspect(|_| self.entry.outcome = "done".into())
+        outcome.inspect(|_| self.done())
+    }
+
+    /// The action is done once all of it has been sent.
+    pub fn of_stream<T>(mut self, action: impl Stream<Item = Result<T>>) -> impl Stream<Item = Result<T>> {
+        async_stream::try_stream! {
+            for await item in action {
+                yield item.inspect_err(|error| self.refused(error))?;
+            }
+            self.done();
+        }
+    }
+
+    fn done(&mut self) {
+        self.entry.outcome = "done".into();
     }
 
     pub fn refused(&mut self, error: &Error) {

@@ -70,6 +70,11 @@ impl Prepared {
     }
 
     fn bound(&self) -> Result<String, Status> {
+        if self.literals.len() > text::parameter_count(&self.sql) {
+            return Err(Status::invalid_argument(
+                "more values came than the SQL has parameters, written $1, $2 and so on",
+            ));
+        }
         text::bind(&self.sql, &self.literals).map_err(status)
     }
 }

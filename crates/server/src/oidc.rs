@@ -292,7 +292,9 @@ impl OidcOptions {
 
     fn identity(&self, claims: &Value) -> Result<Caller> {
         let name = self.name(claims)?;
-        let groups = claims[&self.groups_claim].as_array().into_iter().flatten();
+        // Some providers write a lone group with no list around it.
+        let groups = &claims[&self.groups_claim];
+        let groups = groups.as_array().map_or(std::slice::from_ref(groups), Vec::as_slice).iter();
         let groups = groups.filter_map(|group| Some(group.as_str()?.into())).collect();
         Ok(from_provider(Caller { groups, ..Caller::new(name, Role::Reader) }))
     }

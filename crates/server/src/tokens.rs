@@ -55,7 +55,10 @@ impl Tokens {
         let is_open = io::read_to_string(&file)?.ends_with(|last| last != '\n');
         let start = if is_open { "\n" } else { "" };
         let groups: String = groups.iter().flat_map(|group| [" ", group]).collect();
-        file.write_all(format!("{start}{name} {role} {}{groups}\n", hash(&secret)).as_bytes())?;
+        let (line, length) =
+            (format!("{start}{name} {role} {}{groups}\n", hash(&secret)), file.metadata()?.len());
+        // So would the part of a line that a full disk has taken.
+        file.write_all(line.as_bytes()).or_else(|error| file.set_len(length).and(Err(error)))?;
         file.sync_all()?;
         ballpark_storage::sync_name(path)?;
         Ok(secret)

@@ -5,6 +5,7 @@
 
 use async_stream::try_stream;
 use ballpark_error::{Error, Result};
+use futures::future::{OptionFuture, pending};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::signal::unix::{SignalKind, signal};
@@ -51,12 +52,15 @@ impl CtrlC {
 /// The same updates. The first Ctrl-C asks for a cancel, and a second stops waiting for the outcome.
 pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates, ctrl_c: CtrlC) -> Updates {
     let updates = try_stream! {
-        let (mut is_interrupted, mut query_id, mut cancelling) = (false, None::<String>, None);
+        let (mut is_interrupted, mut query_id, mut cancelling) = (false, None::<String>, None::<AbortOnDropHandle<Error>>);
         loop {
+            let refusal = OptionFuture::from(cancelling.as_mut());
             let next = tokio::select! {
                 biased;
                 update = updates.try_next() => Some(update),
-                () = ctrl_c.pressed(1 + usize::from(is_interrupted)) => None,
+                () = ctrl_c.pressed(2) => Some(Err(hang_up("interrupted twice"))),
+                () = ctrl_c.pressed(1), if !is_interrupted => None,
+                Some(Ok(refusal)) = refusal => Some(Err(hang_up(format!("the cancel failed ({refusal})")))),
             };
             match next {
                 Some(update) => {
@@ -67,21 +71,30 @@ pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates, ctrl_c: CtrlC) -> 
                     query_id = Some(update.query_id.clone());
                     yield update;
                 }
-                None if is_interrupted => {
-                    let message = "interrupted twice; it may have taken effect, so look before you run it again";
-                    Err(Error::user("outcome_unknown", message))?;
-                }
                 None => is_interrupted = true,
             }
-            if is_interrupted && cancelling.is_none() {
-                cancelling = query_id.clone().map(|id| {
-                    let client = client.without_hold();
-                    AbortOnDropHandle::new(tokio::spawn(async move { client.cancel(&id).await }))
-                });
+            if is_interrupted && cancelling.is_none() && let Some(id) = query_id.clone() {
+                cancelling = Some(AbortOnDropHandle::new(tokio::spawn(failure_to_cancel(client.without_hold(), id))));
             }
         }
     };
     updates.boxed()
+}
+
+/// Never returns if the cancel reached the statement, whether in time or too late.
+async fn failure_to_cancel(client: Client, query_id: String) -> Error {
+    match client.cancel(&query_id).await {
+        Err(error) if !["committing", "committed"].contains(&error.code.as_str()) => error,
+        _ => pending().await,
+    }
+}
+
+/// Ending the updates closes the connection, which cancels a change that has not begun to commit.
+fn hang_up(why: impl std::fmt::Display) -> Error {
+    Error::user(
+        "outcome_unknown",
+        format!("{why}; it may have taken effect, so look before you run it again"),
+    )
 }
 
 fn notice(state: State) -> &'static str {

@@ -70,7 +70,7 @@ impl Caller {
     }
 
     fn is_user(&self, grantee: &str) -> bool {
-        let may_be_one = !grantee.starts_with(GROUP) && !self.needs_prefix;
+        let may_be_one = !grantee.starts_with(GROUP) && !self.needs_prefix && grantee != PUBLIC;
         grantee.strip_prefix(USER).or(may_be_one.then_some(grantee)) == Some(&self.name)
     }
 
@@ -81,7 +81,7 @@ impl Caller {
 
     /// At many providers anybody may make a group, and call it by somebody's address.
     fn is_in_group(&self, grantee: &str) -> bool {
-        let may_be_one = !grantee.starts_with(USER) && !grantee.contains('@');
+        let may_be_one = !grantee.starts_with(USER) && !grantee.contains('@') && grantee != PUBLIC;
         let group = grantee.strip_prefix(GROUP).or(may_be_one.then_some(grantee));
         group.is_some_and(|group| self.groups.iter().any(|own| own == group))
     }

@@ -114,9 +114,11 @@ pub async fn export(
         }
         Export::Table(table) => {
             let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;
-            let rows = rows_of(&gateway.coordinator, &table, &caller);
-            let rows = gateway.audit(&caller, "export", &table).of(rows).await?;
-            return Ok(with_notice(reply(rows, &caller)?, is_behind));
+            let mut audit = gateway.audit(&caller, "export", &table);
+            let rows = rows_of(&gateway.coordinator, &table, &caller).await;
+            let file =
+                rows.and_then(|rows| parquet(rows, &caller)).inspect_err(|error| audit.refused(error))?;
+            return Ok(reply(audit.of_stream(file), is_behind));
         }
         Export::Sql(sql) if changes_tables(&sql) => {
             let refusal = Error::user("bad_sql", "export a SELECT");
@@ -128,10 +130,13 @@ pub async fn export(
     let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
     let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));
-    Ok(with_notice(reply((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
+    Ok(reply(parquet((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
 }
 
-fn with_notice(mut reply: Response, is_history_behind: bool) -> Response {
+fn reply(file: impl Stream<Item = Result<Bytes>> + Send + 'static, is_history_behind: bool) -> Response {
+    let file = file.inspect_err(|error| tracing::warn!(%error, "an export broke off"));
+    let mut reply =
+        ([(header::CONTENT_TYPE, "application/vnd.apache.parquet")], Body::from_stream(file)).into_response();
     if is_history_behind {
         reply.headers_mut().insert(Export::NOTICE, HeaderValue::from_static(HISTORY_IS_BEHIND));
     }
@@ -163,7 +168,10 @@ async fn rows_of(
     Ok((schema, Box::new(segments.flat_map(decode))))
 }
 
-fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Response, Refusal> {
+fn parquet(
+    (schema, batches): (SchemaRef, Batches),
+    caller: &Caller,
+) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
     let schema = Arc::new(Schema::new(schema.fields().iter().map(in_parquets_units).collect::<Vec<_>>()));
     let fields = schema.clone();
@@ -177,12 +185,10 @@ fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Res
     if let Some(field) = schema.fields().iter().find(is_span) {
         let message =
             format!("Parquet cannot hold the interval {:?}; select it as a number or as text", field.name());
-        return Err(Error::user("unsupported", message).into());
+        return Err(Error::user("unsupported", message));
     }
     let writer = ArrowWriter::try_new(Vec::new(), schema, Some(properties)).map_err(unfit)?;
-    let file = encode(writer, batches, share_of(caller))
-        .inspect_err(|error| tracing::warn!(%error, "an export broke off"));
-    Ok(([(header::CONTENT_TYPE, "application/vnd.apache.parquet")], Body::from_stream(file)).into_response())
+    Ok(encode(writer, batches, share_of(caller)))
 }
 
 /// Parquet has no seconds. They would be written as bare numbers.
