@@ -19,4 +19,4 @@ or an overflow on a row with no partner still failed, and so did the cast before
 After that: a `NOT IN` of something computed above a hot join, which only a query with estimates asks early, leads to the second plan too. `test_the_subject_of_a_not_in_*` in `tests/defects/test_waits.py` shows it.
 
 **What is left.** An overflow or a division by zero led to the second plan too for a while. A tester who did not write it found that a query which truly divides by zero, anywhere, then listed its hot key's pairs and had no end in 10 s.
-That is worse, and was undone (`test_a_division_by_zero_is_reported_*`). So those two still fail on a row with no partner. Before `IN`, DuckDB fails too. Before `NOT IN` it answers, and that case of the test is expected to fail.
+That is worse, and was undone (`test_a_division_by_zero_is_reported_*`). So those two still fail on a row with no partner. Before `IN`, DuckDB fails too. Before `NOT IN` it answers, which [was mended later](correlated-totals-and-missing-partners.md).

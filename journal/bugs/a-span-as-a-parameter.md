@@ -13,7 +13,7 @@
 **Cost.** A UUID that came in the text format, and was spelt like its column's, is refused too. So is a time in that format beside a text that is no time, and a span in it that is stored in a text column.
 
 **What is left.** A parameter is bound in parentheses, and a number with its cast, so it was refused where only a constant is read. A format or a zone may now be one: `test_a_format_and_a_zone_*`.
-The offset of a frame and the number of an `INTERVAL` may not, and [an empty list](a-list-was-taken-for-one-text.md) may only filter a query. No fix was tried for those. `test_a_parameter_may_stand_*` in `tests/defects/test_remnants.py` is expected to fail.
+The offset of a frame, the number of an `INTERVAL` and an empty list [were mended later](parameters-were-described-as-texts.md).
 
 **Who tried to break it.** A tester who did not write it found that the first fix, which gave a UUID its hyphens and small letters, matched nothing in a column of capitals or bare digits, so that a `DELETE` with `<> ALL` took every row. That part was undone.
 JDBC's `LocalTime.MAX`, which is sent as 24:00:00, had come to be refused too: `test_the_end_of_a_day_*`.

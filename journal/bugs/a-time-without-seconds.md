@@ -14,6 +14,5 @@
 
 **Who tried to break it.** A second engineer, who did not write it, compared eleven spellings with DuckDB, in casts and beside timestamps, dates and texts. None gave another answer. `24:00` is refused, though DuckDB reads it.
 
-The same tester found that outside UTC, JDBC's `setTimestamp` meets [the refusal of a bare text with an offset](an-offset-was-dropped-beside-a-timestamp.md). That stays, since the driver
-sends no type, and either reading of the offset is wrong for some column. [The guide](../../docs/clients.md#postgresql) says what to write.
-`test_a_parameter_that_drivers_send_*` in `tests/defects/test_remnants.py` is expected to fail for it. Nor could psycopg pass a list to `= ANY(..)`, which [is mended](a-list-was-taken-for-one-text.md).
+The same tester found that outside UTC, JDBC's `setTimestamp` meets [the refusal of a bare text with an offset](an-offset-was-dropped-beside-a-timestamp.md). It is read
+by [the kind of its column](an-answer-lost-its-types.md). Nor could psycopg pass a list to `= ANY(..)`, which [is mended](a-list-was-taken-for-one-text.md).

@@ -8,8 +8,8 @@
 
 **Fix.** These functions check before each row (`physical/interrupt.rs`).
 
-**Test.** `test_a_cancel_stops_a_window_that_ignores_nulls` in `tests/defects/test_runaways.py`.
+**Test.** `test_a_window_that_ignores_nulls_*` in `tests/defects/test_runaways.py`.
 
-**Cost.** None. Such a window still takes time that is quadratic in its partition.
+**Cost.** None. The search itself [was mended later](windows-that-were-quadratic.md), so the test asks for the answer.
 
 **Who tried to break it.** A tester who did not write it compared some 60 such windows with DuckDB, and all were equal. A LEAD by two, a LAST_VALUE and a partitioned NTH_VALUE over a million NULLs each left no node busy after a cancel.

@@ -100,12 +100,19 @@ class Update:
             if estimable and (self._always_bounded or self.state != "exact"):
                 if self.state != "exact" or _fit_doubles(values):
                     values = _doubles(values)
-                names += [column.name, f"{column.name}_low", f"{column.name}_high"]
+                names += [column.name, *self._names_of_bounds(column.name)]
                 arrays += [values, *(bounds or [values, values])]
             else:
                 names.append(column.name)
                 arrays.append(values)
         return pa.table(arrays, names=names)
+
+    def _names_of_bounds(self, name: str) -> list[str]:
+        """Both get underscores at their ends until neither is a column of the answer."""
+        names, taken = [f"{name}_low", f"{name}_high"], {column.name.lower() for column in self.columns}
+        while any(bound.lower() in taken for bound in names):
+            names = [f"{bound}_" for bound in names]
+        return names
 
     def to_pandas(self) -> pandas.DataFrame:
         import pandas

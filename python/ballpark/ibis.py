@@ -9,12 +9,17 @@ from urllib.parse import urlparse
 
 from ibis.backends import postgres
 from ibis.backends.sql.compilers.postgres import PostgresCompiler
+from ibis.backends.sql.datatypes import _TYPE_MAPPERS, PostgresType
 from ibis.backends.sql.dialects import Postgres
 
 
 class _Ballpark(Postgres):  # type: ignore[misc]
     # sqlglot leaves out NULLS FIRST wherever it believes that to be the default, as it is under PostgreSQL's DESC.
     NULL_ORDERING = "nulls_are_last"
+
+
+# Ibis finds the types of a table that it creates by the name of the dialect.
+_TYPE_MAPPERS[_Ballpark.__name__.lower()] = PostgresType
 
 
 class _Compiler(PostgresCompiler):  # type: ignore[misc]

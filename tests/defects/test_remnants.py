@@ -552,16 +552,12 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     expect(rows == [[1]], rows)
 
 
-@pytest.mark.parametrize(
-    "condition, value",
-    [pytest.param("at = %s", "2026-01-01 10:00:00+01", marks=pytest.mark.xfail(raises=psycopg.Error)), ("n = ANY(%s)", [1, 2])],
-)
-def test_a_parameter_that_drivers_send_is_read(up, condition, value):
-    """The first is what JDBC's `setTimestamp` sends outside UTC."""
+def test_a_parameter_that_drivers_send_is_read(up):
+    """test_instants.py has JDBC's `setTimestamp`."""
     cluster = up("--workers 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n, TIMESTAMP '2026-01-01 10:00:00' AS at")
     with postgres(cluster) as db:
-        assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [value]).fetchall() == [(1,)]
+        assert db.execute("SELECT COUNT(*) FROM t WHERE n = ANY(%s)", [[1, 2]]).fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize(
@@ -639,7 +635,6 @@ def test_a_backup_or_a_restore_by_a_command_that_drops_load_ids_is_refused(up):
     assert count(restored) == 100
 
 
-@pytest.mark.xfail(raises=psycopg.Error)
 @pytest.mark.parametrize(
     "value, parameter",
     [("SUM(n) OVER (ORDER BY n ROWS %s PRECEDING)", 1), ("day(DATE '2026-01-31' + INTERVAL (%s) DAY)", 1), ("(n <> ALL(%s))::INT", [])],

@@ -473,13 +473,12 @@ def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start)
 
 
 @pytest.mark.parametrize("call", ["LEAD(x)", "FIRST_VALUE(x)"])
-def test_a_cancel_stops_a_window_that_ignores_nulls(start, call):
+def test_a_window_that_ignores_nulls_does_not_search_them_for_each_row(start, call):
     cluster = start("--workers 1 --copies 1")
     cluster.load("t", "SELECT i AS id, CASE WHEN i < 9 THEN i END AS x FROM range(2000000) r(i)")
     filled = f"{call} IGNORE NULLS OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"
     query = Query(cluster, f"SELECT SUM(v) FROM (SELECT {filled} AS v FROM t)")
-    assert query.outcome(3) == "running"
-    query.disconnect()
+    assert query.outcome(60) == "exact" and query.lines[-1]["rows"] in ([[36]], [["36"]])
     assert not busy_nodes(cluster)
 
 

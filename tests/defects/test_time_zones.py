@@ -58,7 +58,6 @@ def test_U01_what_would_follow_other_rules_is_refused(cluster):
         ("to_timestamp(written, '%Y-%m-%d %H:%M:%S %Z')", "TIMESTAMPTZ"),
         ("CAST(written AS TIMESTAMP)", "TIMESTAMPTZ"),
         ("CAST(replace(written, ':', '') AS DATE)", "TIMESTAMPTZ"),
-        ("TIMESTAMPTZ '2026-10-25 02:30:00 Europe/Oslo'", "give its offset"),
         ("now() AT TIME ZONE 'Europe/Atlantis'", "is not a time zone"),
         ("now() AT TIME ZONE written", "is not a time zone"),
     ]:

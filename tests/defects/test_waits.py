@@ -119,7 +119,7 @@ def test_a_key_is_not_taken_for_hot_once_it_is_folded_nor_for_cold_once_it_is_cu
     assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
 
-@pytest.mark.parametrize("key", ["b.s::INT", pytest.param("b.big + 1", marks=pytest.mark.xfail(raises=AssertionError))], ids=["cast", "sum"])
+@pytest.mark.parametrize("key", ["b.s::INT", "b.big + 1", "1000000 // b.k"], ids=["cast", "sum", "quotient"])
 def test_the_subject_of_a_not_in_fails_only_on_rows_that_have_a_partner(up, key):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("a", "SELECT range AS id, if(range % 10 = 0, -1, range) AS k FROM range(1000000)", "--shard-key id")

@@ -26,9 +26,9 @@ pub fn exact(query: &Typed, reason: &str) -> Result<ExactPlan> {
     exact_as(query, query.fully_optimized()?, reason)
 }
 
-pub fn cautious(query: &Typed) -> Result<Option<ExactPlan>> {
+pub fn cautious(query: &Typed, code: &str) -> Result<Option<ExactPlan>> {
     let reason = "it failed on a row that a join may drop";
-    query.cautiously_optimized()?.map(|logical| exact_as(query, logical, reason)).transpose()
+    query.cautiously_optimized(code)?.map(|logical| exact_as(query, logical, reason)).transpose()
 }
 
 fn exact_as(query: &Typed, optimized: LogicalPlan, reason: &str) -> Result<ExactPlan> {

@@ -37,3 +37,4 @@ pub use seal::Seal;
 pub use status::{ColumnStatus, Jump, NodeStatus, Status, TableStatus};
 pub use text::{only_reads, parse_share, statements, tokens};
 pub use tokens::{Tokens, parse_role};
+pub use whole::names_of_bounds;

@@ -12,8 +12,6 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::gateway::check_length;
 
-/// What follows IN, for a list that is empty.
-pub const NO_ITEMS: &str = "SELECT NULL WHERE false";
 /// Of a DECIMAL.
 const MOST_DIGITS: usize = 38;
 
@@ -77,29 +75,31 @@ pub fn has_parameter_for_list(sql: &str) -> bool {
     })
 }
 
-/// Turns `= ANY($1)` into `IN $1` and `<> ALL($1)` into `NOT IN $1`, and says which parameters are lists for that. One that
-/// also stands elsewhere is left as it is.
-pub fn with_lists_after_in(sql: &str) -> (String, HashSet<usize>) {
+/// Turns `= ANY($1)` into `IN $1` and `<> ALL($1)` into `NOT IN $1`, and says which parameters are lists for that, each with
+/// the type of its items if it is cast, as in `$1::INT[]`. One that also stands elsewhere is left as it is.
+pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, Option<String>>) {
+    use Token::{DoubleColon, LBracket, LParen, RBracket, RParen, Word};
     let tokens = tokens(sql).unwrap_or_default();
-    let comparisons =
-        tokens.windows(5).filter_map(|five| {
-            let [
-                (operator, first),
-                (Token::Word(word), _),
-                (Token::LParen, _),
-                (list, _),
-                (Token::RParen, last),
-            ] = five
-            else {
-                return None;
-            };
-            let test = match (operator, word.keyword) {
-                (Token::Eq, Keyword::ANY | Keyword::SOME) => "IN",
-                (Token::Neq, Keyword::ALL) => "NOT IN",
-                _ => return None,
-            };
-            Some((number_of(list)?, test, first.start..last.end))
-        });
+    let comparisons = (0..tokens.len()).filter_map(|at| {
+        let [(operator, first), (Word(word), _), (LParen, _), (list, _), rest @ ..] = &tokens[at..] else {
+            return None;
+        };
+        let (cast, last) = match rest {
+            [(RParen, last), ..] => (None, last),
+            [(DoubleColon, _), (Word(to), _), (LBracket, _), (RBracket, _), (RParen, last), ..]
+                if to.quote_style.is_none() =>
+            {
+                (Some(to.value.to_uppercase()), last)
+            }
+            _ => return None,
+        };
+        let test = match (operator, word.keyword) {
+            (Token::Eq, Keyword::ANY | Keyword::SOME) => "IN",
+            (Token::Neq, Keyword::ALL) => "NOT IN",
+            _ => return None,
+        };
+        Some((number_of(list)?, test, cast, first.start..last.end))
+    });
     let comparisons: Vec<_> = comparisons.collect();
     let mut other_uses = HashMap::<usize, usize>::new();
     tokens
@@ -107,11 +107,12 @@ pub fn with_lists_after_in(sql: &str) -> (String, HashSet<usize>) {
         .filter_map(|(token, _)| number_of(token))
         .for_each(|number| *other_uses.entry(number).or_default() += 1);
     comparisons.iter().for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
-    let (mut written, mut copied, mut lists) = (String::new(), 0, HashSet::new());
-    for (number, test, place) in comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0) {
+    let (mut written, mut copied, mut lists) = (String::new(), 0, HashMap::new());
+    for (number, test, cast, place) in comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0)
+    {
         written += &format!("{} {test} ${number} ", &sql[copied..place.start]);
         copied = place.end;
-        lists.insert(number);
+        lists.insert(number, cast);
     }
     (written + &sql[copied..], lists)
 }
@@ -147,8 +148,9 @@ pub fn decimal(number: &str) -> String {
         None => Some(number.into()),
     };
     let Some(plain) = plain else { return literal(Some(number), Some("DOUBLE")) };
-    let scale = plain.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    literal(Some(&plain), Some(&format!("DECIMAL({}, {scale})", plain.len().min(MOST_DIGITS))))
+    let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+    let digits = whole.trim_start_matches(['+', '-', '0']).len().max(1) + fraction.len();
+    literal(Some(&plain), Some(&format!("DECIMAL({}, {})", digits.min(MOST_DIGITS), fraction.len())))
 }
 
 /// Some digits times a power of ten, written out.
@@ -243,9 +245,9 @@ mod tests {
 
     #[test]
     fn an_exponent_costs_a_decimal_no_digit() {
-        assert_eq!(decimal("1E-8"), "CAST('0.00000001' AS DECIMAL(10, 8))");
-        assert_eq!(decimal("-12.5e+3"), "CAST('-12500' AS DECIMAL(6, 0))");
-        assert_eq!(decimal("12.345e1"), "CAST('123.45' AS DECIMAL(6, 2))");
+        assert_eq!(decimal("1E-8"), "CAST('0.00000001' AS DECIMAL(9, 8))");
+        assert_eq!(decimal("-12.5e+3"), "CAST('-12500' AS DECIMAL(5, 0))");
+        assert_eq!(decimal("12.345e1"), "CAST('123.45' AS DECIMAL(5, 2))");
         assert_eq!(decimal("1e39"), "CAST('1e39' AS DOUBLE)");
     }
 

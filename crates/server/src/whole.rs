@@ -15,12 +15,13 @@ use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef
 use ballpark_cluster::{Caller, Cancellation, QueryRequest, State, Unread, Update, checked, checked_pieces};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
+use ballpark_sql::ParameterType;
 use futures::StreamExt;
 
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
 use crate::precision::Precision;
-use crate::text::changes_tables;
+use crate::text::{self, changes_tables};
 use crate::wrapper::{self, Wrapper};
 
 pub struct Whole {
@@ -39,6 +40,17 @@ impl Gateway {
         // Most drivers ask this first, and never send a query that it refuses.
         let columns = self.columns(sql, precision, caller).await;
         columns.inspect_err(|error| self.audit(caller, "query", sql).refused(error))
+    }
+
+    /// For each of a statement's parameters, the type that its place gives it, or its items if it is a list.
+    pub async fn parameter_types(&self, sql: &str, caller: &Caller) -> Result<Vec<Option<ParameterType>>> {
+        let names = Vec::from_iter((1..=text::parameter_count(sql)).map(|number| format!("${number}")));
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sql = text::bind(&text::with_lists_after_in(sql).0, &names)?;
+        let mut types = self.coordinator.inspect(&sql, caller, ballpark_sql::parameter_types).await?;
+        Ok(names.iter().map(|name| types.remove(name)).collect())
     }
 
     async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
@@ -135,9 +147,8 @@ impl Gateway {
             let Some((schema, estimated)) = subquery.ok().and_then(|it| it.estimated_columns()) else {
                 continue;
             };
-            let mut fields = schema.fields().iter().zip(&estimated);
-            if fields.any(|(field, is_estimated)| *is_estimated && wrapper.names_bounds_of(field.name())) {
-                let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
+            let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
+            if columns.fields()[schema.fields().len()..].iter().any(|bound| wrapper.names(bound.name())) {
                 let planning = move || wrapper.plan(columns).map(|plan| Some((wrapper, plan)));
                 return self.coordinator.plan_aside(caller, planning).await;
             }
@@ -214,7 +225,7 @@ fn is_rounded(numbers: &ArrayRef) -> Result<bool> {
 /// Texts stay as views, which may be of a file that is larger than memory. They are copied only as they are sent.
 fn cast_to(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
     let fields = schema.fields().iter().zip(arrays).map(|(field, array)| match array.data_type() {
-        DataType::Utf8View => Field::new(field.name(), DataType::Utf8View, true),
+        DataType::Utf8View => field.as_ref().clone().with_data_type(DataType::Utf8View),
         _ => field.as_ref().clone(),
     });
     cast_all(Schema::new(fields.collect::<Vec<_>>()).into(), arrays, rows)
@@ -262,17 +273,27 @@ pub fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<R
 fn columns(schema: &Schema, estimated: &[bool], precision: Precision) -> SchemaRef {
     let (mut own, mut bounds) = (Vec::new(), Vec::new());
     for (at, field) in schema.fields().iter().enumerate() {
-        let double = |suffix| Field::new(format!("{}{suffix}", field.name()), DataType::Float64, true);
+        let double = |name| Field::new(name, DataType::Float64, true);
         let is_estimated = estimated.get(at) == Some(&true);
         own.push(match is_estimated && precision.until.is_some() {
-            true => double(""),
-            false => Field::new(field.name(), widely_known(field.data_type()), true),
+            true => double(field.name().clone()),
+            false => Field::clone(field).with_data_type(widely_known(field.data_type())).with_nullable(true),
         });
         if is_estimated && precision.bounds {
-            bounds.extend(["_low", "_high"].map(double));
+            let names = schema.fields().iter().map(|it| it.name().as_str());
+            bounds.extend(names_of_bounds(field.name(), names).map(double));
         }
     }
     Schema::new([own, bounds].concat()).into()
+}
+
+/// `x_low` and `x_high`, with as many underscores after both as keep them apart from the answer's `own` columns.
+pub fn names_of_bounds<'a>(column: &str, own: impl Iterator<Item = &'a str> + Clone) -> [String; 2] {
+    let mut names = ["low", "high"].map(|side| format!("{column}_{side}"));
+    while own.clone().any(|taken| names.iter().any(|name| name.eq_ignore_ascii_case(taken))) {
+        names.iter_mut().for_each(|name| name.push('_'));
+    }
+    names
 }
 
 /// The newer Arrow types are unknown to many clients.

@@ -103,12 +103,17 @@ impl Wrapper {
         (0..tokens.len()).filter(opens_query).take(MOST_CANDIDATES).filter_map(cut).collect()
     }
 
-    pub fn names_bounds_of(&self, column: &str) -> bool {
-        ["low", "high"].iter().any(|side| self.words.contains(&format!("{}_{side}", column.to_lowercase())))
+    pub fn names(&self, column: &str) -> bool {
+        self.words.contains(&column.to_lowercase())
     }
 
     /// `columns` are the subquery's, with their bounds.
     pub fn plan(&self, columns: SchemaRef) -> Result<ExactPlan> {
+        if ballpark_sql::parse::query_as_written(&self.around).is_err() {
+            let message =
+                "only a SELECT can name a subquery's bounds; explain or store the subquery by itself";
+            return Err(Error::user("unsupported", message));
+        }
         let table = Definition { name: TABLE.into(), schema: columns, shard_key: None, time_column: None };
         let tables = [(TABLE, Arc::new(Table::new(0, table)))].into_iter().collect();
         let snapshot = Snapshot { tables, partitions: 1, ..Snapshot::default() };

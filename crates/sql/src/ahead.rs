@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::filters::outer_columns;
 use super::once;
+use super::totals::is_correlated_value;
 use crate::dialect::Kernel;
 
 /// What their names begin with.
@@ -45,14 +46,10 @@ fn drawn_twice() -> Result<()> {
     )
 }
 
-fn is_correlated(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty())
-}
-
 /// An uncorrelated subquery is answered once, however often it is copied.
 fn is_drawn(part: &Expr) -> bool {
     match part {
-        Expr::ScalarSubquery(it) => is_correlated(part) && once::has(&it.subquery, once::is_volatile),
+        Expr::ScalarSubquery(it) => is_correlated_value(part) && once::has(&it.subquery, once::is_volatile),
         _ => part.is_volatile_node(),
     }
 }
@@ -75,7 +72,7 @@ fn each_such(expr: &mut Expr, is_so: impl Fn(&Expr) -> bool, visit: Visit) -> Re
 fn each_copied(expr: &mut Expr, visit: Visit) -> Result<()> {
     each(expr, &mut |node| {
         let is_sought = matches!(node, Expr::InSubquery(_));
-        let is_harmed = |part: &Expr| is_drawn(part) || is_sought && is_correlated(part);
+        let is_harmed = |part: &Expr| is_drawn(part) || is_sought && is_correlated_value(part);
         copied(node).into_iter().try_for_each(|operand| each_such(operand, is_harmed, visit))
     })
 }
@@ -96,12 +93,12 @@ fn of_join(mut join: Join) -> Result<LogicalPlan> {
     };
     for mut condition in split_conjunction_owned(condition.clone()) {
         if join.join_type == JoinType::Inner
-            && condition.exists(|it| Ok(is_correlated(it) && side_of(it).is_none()))?
+            && condition.exists(|it| Ok(is_correlated_value(it) && side_of(it).is_none()))?
         {
             above.push(condition);
             continue;
         }
-        each_such(&mut condition, is_correlated, &mut |value| match side_of(value) {
+        each_such(&mut condition, is_correlated_value, &mut |value| match side_of(value) {
             Some(side) => {
                 *value = take(side, std::mem::take(value));
                 Ok(())
@@ -253,7 +250,7 @@ impl Ahead {
                 Expr::WindowFunction(it) => {
                     self.take_summed(it.fun.name(), &mut it.params.args, &mut it.params.filter)?
                 }
-                _ if is_correlated(part) => self.take_key(part),
+                _ if is_correlated_value(part) => self.take_key(part),
                 _ => {}
             }
             Ok(())

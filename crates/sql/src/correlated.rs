@@ -14,11 +14,13 @@ use datafusion::logical_expr::utils::{
     conjunction, find_out_reference_exprs, split_conjunction, split_conjunction_owned,
 };
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
+    BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
 };
 use itertools::Itertools;
 
+use super::once;
 use super::scopes::was_unnamed;
+use super::totals::Total;
 
 /// What the names of [`name_keys`] begin with.
 const KEY: &str = "#key ";
@@ -89,74 +91,97 @@ fn lift_out_of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 fn admitted(expr: Expr) -> Result<Transformed<Expr>> {
-    let (subquery, used) = match &expr {
-        Expr::Exists(it) => (&it.subquery, Some(Use::Exists)),
-        Expr::InSubquery(it) => (&it.subquery, Some(Use::In)),
-        Expr::ScalarSubquery(subquery) => (subquery, Some(Use::Value)),
-        Expr::SetComparison(it) => (&it.subquery, None),
+    let (rows, used) = match &expr {
+        Expr::Exists(it) => (&it.subquery.subquery, Some(Use::Exists)),
+        Expr::InSubquery(it) => (&it.subquery.subquery, Some(Use::In)),
+        Expr::ScalarSubquery(it) => (&it.subquery, Some(Use::Value)),
+        Expr::SetComparison(it) => (&it.subquery.subquery, None),
         _ => return Ok(Transformed::no(expr)),
     };
-    if !is_correlated(&subquery.subquery) || used.is_some_and(|used| is_join(&subquery.subquery, used)) {
+    if !is_correlated(rows) || used.is_some_and(|used| is_join(rows, used)) {
         return Ok(Transformed::no(expr));
     }
-    match expr {
-        Expr::InSubquery(InSubquery { expr, subquery, negated }) if has_one_row(&subquery.subquery) => {
-            let value = admitted(Expr::ScalarSubquery(subquery))?.data;
-            Ok(Transformed::yes(if negated { expr.not_eq(value) } else { (*expr).eq(value) }))
-        }
-        _ => not_impl_err!(
-            "this correlated subquery is not supported; join to it, or compare its value instead, as in \
-             (SELECT COUNT(*) ..) > 5"
-        ),
+    // A total may have a row where a join has none, and so is asked for as a value.
+    let total = Total::of(rows).filter(|it| it.can_be_lifted() && is_join(&it.aggregate.input, Use::Value));
+    let Some(has_row) = total.map(|it| it.conditions.is_empty()) else { return refuse() };
+    // Its conditions and its value would each draw their own random numbers.
+    if !has_row && once::has(rows, once::is_volatile) {
+        return refuse();
     }
-}
-
-fn has_one_row(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::Projection(projection) => has_one_row(&projection.input),
-        other => matches!(other, LogicalPlan::Aggregate(it) if it.group_expr.is_empty()),
-    }
-}
-
-fn is_join(mut step: &LogicalPlan, used: Use) -> bool {
-    // DataFusion gives a total its row where nothing matches only if nothing regroups it.
-    let (mut having, mut is_regrouped) = (None, false);
-    while is_correlated(step) {
-        let may_pass = match step {
-            LogicalPlan::Projection(_) | LogicalPlan::Distinct(Distinct::All(_)) => true,
-            LogicalPlan::Filter(filter) => {
-                having = Some(&filter.predicate);
-                true
-            }
-            LogicalPlan::Limit(limit) => used == Use::Exists && limit.skip.is_none(),
-            LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => match having {
-                None => used == Use::Value && !is_regrouped,
-                Some(having) => drops_empty(having, total),
-            },
-            LogicalPlan::Aggregate(it) => {
-                !it.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
-            }
-            _ => false,
-        };
-        if !may_pass {
-            return false;
+    let (answer, negated) = match expr {
+        Expr::ScalarSubquery(_) => return Ok(Transformed::no(expr)),
+        Expr::Exists(it) => (has_a_row(&it.subquery)?, it.negated),
+        Expr::InSubquery(InSubquery { expr, subquery, negated }) => {
+            let (exists, equals) = (has_a_row(&subquery)?, (*expr).eq(Expr::ScalarSubquery(subquery)));
+            (if has_row { equals } else { exists.and(equals) }, negated)
         }
-        if matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_)) {
-            (having, is_regrouped) = (None, true);
-        }
-        step = step.inputs()[0];
-    }
-    true
-}
-
-/// A join has no row where nothing matches. An aggregate with no GROUP BY has one, unless its HAVING compares a NULL.
-fn drops_empty(having: &Expr, total: &Aggregate) -> bool {
-    let is_count = |expr: &Expr| matches!(expr.clone().unalias(), Expr::AggregateFunction(call) if call.func.name().ends_with("count"));
-    let compares_column = |condition: &&Expr| {
-        matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op, right })
-            if op.returns_null_on_null() && [left, right].iter().any(|side| side.try_as_col().is_some()))
+        _ => return refuse(),
     };
-    !total.aggr_expr.iter().any(is_count) && split_conjunction(having).iter().any(compares_column)
+    Ok(Transformed::yes(if negated { !answer } else { answer }))
+}
+
+pub fn refuse<T>() -> Result<T> {
+    not_impl_err!(
+        "this correlated subquery is not supported; join to it, or match its rows by equalities and compare its \
+         value, as in (SELECT COUNT(*) .. WHERE k = o.k) > 5"
+    )
+}
+
+fn has_a_row(total: &Subquery) -> Result<Expr> {
+    let found = Projection::try_new(vec![lit(true).alias("#found")], total.subquery.clone())?;
+    let found = Subquery { subquery: LogicalPlan::Projection(found).into(), ..total.clone() };
+    Ok(Expr::ScalarSubquery(found).is_true())
+}
+
+/// Whether it has the same rows if its conditions on the outer row are asked last.
+fn is_join(step: &LogicalPlan, used: Use) -> bool {
+    if !is_correlated(step) {
+        return true;
+    }
+    match step {
+        LogicalPlan::Projection(it) => !it.expr.iter().any(Expr::contains_outer) && is_join(&it.input, used),
+        LogicalPlan::Distinct(Distinct::All(input)) => is_join(input, used),
+        LogicalPlan::Filter(it) => match Total::of(step).filter(Total::drops_empty) {
+            Some(total) => only_computes(&it.input) && is_join(&total.aggregate.input, Use::Value),
+            None => is_join(&it.input, used),
+        },
+        // DataFusion removes it, which only EXISTS cannot tell.
+        LogicalPlan::Limit(it) => used == Use::Exists && it.skip.is_none() && is_join(&it.input, used),
+        LogicalPlan::Aggregate(it) => {
+            !it.group_expr.is_empty()
+                && !it.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
+                && is_join(&it.input, if it.aggr_expr.is_empty() { used } else { Use::Value })
+        }
+        _ => false,
+    }
+}
+
+/// Whether a key can be lifted through all the steps above a total's aggregate.
+fn only_computes(step: &LogicalPlan) -> bool {
+    match step {
+        LogicalPlan::Projection(it) => !it.expr.iter().any(Expr::contains_outer) && only_computes(&it.input),
+        LogicalPlan::Filter(it) => only_computes(&it.input),
+        other => matches!(other, LogicalPlan::Aggregate(_)) || !is_correlated(other),
+    }
+}
+
+/// DataFusion drops a condition on the outer row that says `x = x`, though it does not hold where `x` is NULL.
+fn keep_reflexive(step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let is_reflexive = |condition: &Expr| {
+        matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if left == right && left.contains_outer())
+    };
+    match step {
+        LogicalPlan::Filter(mut filter)
+            if split_conjunction(&filter.predicate).into_iter().any(is_reflexive) =>
+        {
+            let conditions = split_conjunction_owned(filter.predicate).into_iter();
+            let kept = conditions.map(|it| if is_reflexive(&it) { it.is_true() } else { it });
+            filter.predicate = conjunction(kept).unwrap_or_default();
+            Ok(Transformed::yes(LogicalPlan::Filter(filter)))
+        }
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 /// Computes, under names of their own, the keys that DataFusion would get wrong as it lifts them. It finds a key by
@@ -174,7 +199,7 @@ pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
             });
             Ok(Transformed::yes(LogicalPlan::Subquery(Subquery { subquery: named.data()?.into(), ..it })))
         }
-        other => Ok(Transformed::no(other)),
+        other => keep_reflexive(other),
     })
     .data()
 }

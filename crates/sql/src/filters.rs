@@ -17,6 +17,7 @@ use itertools::Itertools;
 
 use super::Reference;
 use super::bulk::{self, Allowance};
+use super::guards::may_fail;
 use super::simplify::is_comparison;
 
 /// The least that a new condition costs. Each makes a chain of ANDs one level deeper.
@@ -91,7 +92,9 @@ fn through(plan: LogicalPlan, conditions: Vec<Expr>, allowance: &mut Allowance) 
     let (mut below, mut kept) = (vec![Vec::new(); sources.len()], Vec::new());
     let (schema, mut conditions) = (plan.schema(), conditions.into_iter());
     for condition in conditions.by_ref() {
-        if !sources.iter().all(|sources| passes(&condition, schema, sources)) {
+        // One that stays, such as a HAVING, may guard those after it.
+        let is_guarded = !kept.is_empty() && may_fail(&condition);
+        if is_guarded || !sources.iter().all(|sources| passes(&condition, schema, sources)) {
             kept.push(condition);
             continue;
         }

@@ -68,7 +68,7 @@ pub fn in_turn(condition: Expr) -> Expr {
     if guards.is_empty() { last } else { Expr::Case(Case::new(None, guards, Some(last.is_true().into()))) }
 }
 
-fn may_fail(condition: &Expr) -> bool {
+pub fn may_fail(condition: &Expr) -> bool {
     let fails = |part: &Expr| {
         Ok(match part {
             Expr::BinaryExpr(it) => {

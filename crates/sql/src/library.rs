@@ -69,7 +69,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         vec![Arc::new(ColumnsFirst), Arc::new(Dialect), Arc::new(Json::Extract)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
-    scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
+    scalars.retain(|function| is_offered(function.name()));
     scalars.extend(
         [
             Kernel::Labelled.into(),
@@ -88,22 +88,27 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     scalars.extend(Hyperbolic::all().map(Arc::new));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
-    // These would be estimates marked exact.
-    aggregates.retain(|function| !function.name().starts_with("approx_"));
-    // Lists are not supported, and this one would have no bound.
-    aggregates.retain(|function| function.name() != "array_agg");
+    aggregates.retain(|function| is_offered(function.name()));
     aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
+    let mut windows = SessionStateDefaults::default_window_functions();
+    windows.retain(|function| is_offered(function.name()));
     Library {
         options: Arc::new(options),
         planners,
         scalars: by_name(scalars, |f| (f.name(), f.aliases())),
         aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
-        windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
+        windows: by_name(windows, |f| (f.name(), f.aliases())),
         analyzer: Analyzer::new(),
         all_rules: rules::all(Moved::All),
         online_rules: rules::online(),
     }
 });
+
+/// DataFusion's functions are let in by name, and tests/defects/test_every_function.py holds each against DuckDB. Left out are
+/// its approximations, which would be marked exact, and what is about lists, structs, files and Arrow.
+fn is_offered(function: &str) -> bool {
+    include_str!("functions.txt").split_whitespace().any(|name| name == function)
+}
 
 impl Library {
     pub fn is_scalar(&self, function: &str) -> bool {
@@ -167,7 +172,9 @@ impl<'a> Names<'a> {
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Planned<Arc<dyn TableSource>> {
         ballpark_memory::carry_on()?;
-        let (Some(snapshot), None | Some("public")) = (self.snapshot, name.schema()) else {
+        let (Some(snapshot), None | Some("ballpark"), None | Some("public")) =
+            (self.snapshot, name.catalog(), name.schema())
+        else {
             return Err(
                 Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()
             );

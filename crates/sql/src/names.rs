@@ -23,7 +23,8 @@ pub fn name_in_sql(text: &str) -> Option<String> {
     let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(normalize)).collect();
     match &parts?[..] {
         [table] => Some(table.clone()),
-        [schema, table] | [_, schema, table] if schema == "public" => Some(table.clone()),
+        [schema, table] if schema == "public" => Some(table.clone()),
+        [catalog, schema, table] if catalog == "ballpark" && schema == "public" => Some(table.clone()),
         _ => None,
     }
 }

@@ -18,6 +18,7 @@ use super::{
     clauses, errors, grouping, lookalikes, recursion, scopes, shorthand, times, unions, unsupported, using,
 };
 use crate::dialect::{CELL, within_limit};
+use crate::literals;
 use crate::visit::{visit_expressions, visit_expressions_mut};
 
 const MOST_DOUBLINGS: usize = 10;
@@ -255,6 +256,7 @@ impl VisitorMut for Prepare {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(ballpark_memory::carry_on())?;
+        literals::in_expr(expr);
         if let Some(spelled) = clauses::of_comparison(expr) {
             *expr = spelled;
         }
@@ -327,6 +329,7 @@ impl VisitorMut for Prepare {
         self.nested_queries += 1;
         self.heights.push(0);
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        literals::in_query(query);
         clauses::of_query(query);
         if self.nested_queries > 1 {
             clauses::limit_offset(query);

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::Snapshot;
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
@@ -23,7 +23,7 @@ use super::sieves::{Moved, is_risked_for_estimates};
 use super::{
     ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
 };
-use crate::{Input, Reference, dialect};
+use crate::{Input, Reference, TimeKind, dialect, instants, parse};
 
 /// A query whose names and types are settled, ready for either path.
 pub struct Typed<'a> {
@@ -33,13 +33,19 @@ pub struct Typed<'a> {
     pub inputs: Vec<Input>,
     /// What `now()` is, on both paths.
     pub began: DateTime<Utc>,
+    /// For each column of the answer. A part of a query has none.
+    pub marks: Vec<Marks>,
 }
+
+/// The keys of a column's metadata that say its [`LogicalType`] and its [`TimeKind`], which DataFusion is not shown.
+type Marks = Vec<&'static str>;
 
 impl<'a> Typed<'a> {
     pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &'a Snapshot) -> Result<Self> {
-        let numbered = analyze(query, snapshot).and_then(once::mark).and_then(number_inputs);
-        let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
-        Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
+        let at_its_place = |error| errors::of_planner(error, sql);
+        let (logical, marks) = analyze(query, snapshot).map_err(at_its_place)?;
+        let (logical, inputs) = once::mark(logical).and_then(number_inputs).map_err(at_its_place)?;
+        Ok(Self { sql, snapshot, logical, inputs, began: Utc::now(), marks })
     }
 
     /// The same query, as if it were asked at this time.
@@ -56,10 +62,13 @@ impl<'a> Typed<'a> {
         self.optimized(&LIBRARY.all_rules, 3)
     }
 
-    /// With no subquery that could fail asked before the joins of its FROM. `None` if none would be.
-    pub fn cautiously_optimized(&self) -> Result<Option<LogicalPlan>> {
+    /// With no subquery that could fail asked before the joins of its FROM. `None` unless one would be, and may have
+    /// caused the error with this code. Arithmetic fails in many places, and this plan may list all of a hot key's pairs,
+    /// so only the subject of a NOT IN is suspected of that.
+    pub fn cautiously_optimized(&self, code: &str) -> Result<Option<LogicalPlan>> {
         let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
-        let differs = once::has(&logical, is_risked_for_estimates) || logical != self.fully_optimized()?;
+        let differs = is_risked_for_estimates(&logical, code)
+            || code == "bad_value" && logical != self.fully_optimized()?;
         Ok(differs.then_some(logical))
     }
 
@@ -74,12 +83,16 @@ impl<'a> Typed<'a> {
     }
 
     pub fn schema(&self) -> SchemaRef {
-        result_schema(&self.logical)
+        let fields = self.logical.schema().fields().iter().enumerate().map(|(at, field)| {
+            let marks = self.marks.get(at).into_iter().flatten().map(|&key| (key.into(), "true".into()));
+            field.as_ref().clone().with_nullable(true).with_metadata(marks.collect())
+        });
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
 
     /// Another plan over the same inputs.
     pub fn with(&self, logical: LogicalPlan) -> Self {
-        Self { logical, inputs: self.inputs.clone(), ..*self }
+        Self { logical, inputs: self.inputs.clone(), marks: Vec::new(), ..*self }
     }
 
     /// A part of the query as a query of its own. With it comes the place of each of its inputs among ours.
@@ -95,7 +108,7 @@ impl<'a> Typed<'a> {
         });
         let (logical, inputs) =
             (renumbered.data()?, places.iter().map(|&at| self.inputs[at].clone()).collect());
-        Ok((Self { logical, inputs, ..*self }, places))
+        Ok((Self { logical, inputs, marks: Vec::new(), ..*self }, places))
     }
 
     /// With its joins and subqueries in the form that an outer query's estimates are made from.
@@ -112,9 +125,12 @@ impl<'a> Typed<'a> {
     }
 }
 
-/// The logical type that a table would need for each column of the answer.
-pub fn logical_types(query: Box<ast::Query>, snapshot: &Snapshot) -> Result<Vec<Option<LogicalType>>> {
-    Ok(dialect::logical_types_of(as_written(query, snapshot)?)?)
+/// With its parameters in their places, and nothing rewritten.
+pub(crate) fn plan_as_written(sql: &str, snapshot: &Snapshot) -> Result<LogicalPlan> {
+    let ast::Statement::Query(query) = parse::parse(sql)? else {
+        return Err(Error::bug("only a query has a plan"));
+    };
+    Ok(as_written(query, snapshot)?)
 }
 
 fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
@@ -129,12 +145,20 @@ fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPla
     unions::gather(plan).data()
 }
 
-fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
-    let plan = once::tell_draws_apart(as_written(query, snapshot)?)?;
+fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan, Vec<Marks>)> {
+    let plan = as_written(query, snapshot)?;
+    let fields = plan.schema().fields();
+    let mut marks = match fields.iter().any(|it| instants::has_times(it.data_type())) {
+        true => instants::of_plan(&plan, &[]).into_iter().map(TimeKind::marks).collect(),
+        false => vec![Marks::new(); fields.len()],
+    };
+    let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
-    let plan = ahead::operands(plan)?;
-    let plan = correlated::admit(dialect::follow_numbers(plan)?)?;
-    let plan = unknowns::spell_out(plan)?;
+    let mut plan = ahead::operands(plan)?;
+    for (marks, logical) in marks.iter_mut().zip(dialect::follow_numbers(&mut plan)?) {
+        marks.extend(logical.map(LogicalType::metadata_key));
+    }
+    let plan = unknowns::spell_out(correlated::admit(plan)?)?;
     // That has copied subqueries.
     bulk::check(&plan)?;
     plan.apply_with_subqueries(|node| {
@@ -148,11 +172,9 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    correlated::name_keys(LIBRARY.analyzer.execute_and_check(
-        dialect::mend_frames(dialect::adapt(plan)?)?,
-        &LIBRARY.options,
-        |_, _| (),
-    )?)
+    let plan = dialect::mend_frames(dialect::adapt(plan)?)?;
+    let plan = LIBRARY.analyzer.execute_and_check(plan, &LIBRARY.options, |_, _| ())?;
+    Ok((correlated::name_keys(plan)?, marks))
 }
 
 /// Arrow would write the words of its error in the place of one that is infinite, or too far.
@@ -188,9 +210,4 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
     let plan = plan.data()?;
     barrier::rename_inputs(&plan, &mut inputs)?;
     Ok((plan, inputs))
-}
-
-fn result_schema(plan: &LogicalPlan) -> SchemaRef {
-    let fields = plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }

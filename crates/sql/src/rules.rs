@@ -25,7 +25,6 @@ use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
-use datafusion::optimizer::scalar_subquery_to_join::ScalarSubqueryToJoin;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
@@ -36,11 +35,13 @@ use super::dialect::collect::counts_distinct_bytes;
 use super::null_keys::NullKeys;
 use super::sieves::Moved;
 use super::stars::Stars;
-use super::{bulk, correlated, filters, largest_table, sieves, simplify, using};
+use super::{bulk, correlated, filters, largest_table, sieves, simplify, totals, unknowns, using};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 /// Again, since a condition may only now have become an equality.
 const NAME_KEYS: Rule = Rule("name_keys", None, |plan, _| correlated::name_keys(plan));
+const KEEP_UNKNOWNS: Rule =
+    Rule("keep_unknowns", Some(ApplyOrder::BottomUp), |plan, _| unknowns::keep_for_join(plan));
 
 /// The few that the online path needs.
 pub fn online() -> Optimizer {
@@ -48,6 +49,7 @@ pub fn online() -> Optimizer {
         Arc::new(RewriteSetComparison::new()),
         Arc::new(SIMPLIFY),
         Arc::new(NAME_KEYS),
+        Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(EliminateOuterJoin::new()),
     ])
@@ -64,13 +66,15 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(SIMPLIFY),
         Arc::new(NAME_KEYS),
         Arc::new(Rule("plain_groups", Some(ApplyOrder::BottomUp), |plan, _| plain_groups(plan))),
+        Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
-        Arc::new(ScalarSubqueryToJoin::new()),
+        Arc::new(Rule("join_values", Some(ApplyOrder::TopDown), totals::join)),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),
         Arc::new(Rule("push_down_filters", None, |plan, _| filters::push_down(plan))),
         // A subquery in an ON has only now become a filter.
+        Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(NullKeys),
         Arc::new(ExtractEquijoinPredicate::new()),

@@ -27,7 +27,7 @@ const RENAMED: [(&str, &str); 10] = [
 ];
 
 /// PostgreSQL's patterns for `to_char`, the longer first, and `strftime`'s.
-const PATTERNS: [(&str, &str); 18] = [
+const PATTERNS: [(&str, &str); 19] = [
     ("YYYY", "%Y"),
     ("IYYY", "%G"),
     ("YY", "%y"),
@@ -46,6 +46,7 @@ const PATTERNS: [(&str, &str); 18] = [
     ("MI", "%M"),
     ("SS", "%S"),
     ("AM", "%p"),
+    ("PM", "%p"),
 ];
 /// These are not two of those.
 const LONGER_PATTERNS: [&str; 2] = ["SSSS", "IDDD"];
@@ -98,7 +99,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         && let Some([time, pattern]) = arguments(call).as_deref()
     {
         let pattern = match text_of(pattern) {
-            Some(pattern) if name == "to_char" && !pattern.contains('%') => translated(&pattern)?,
+            Some(pattern) if name == "to_char" && is_postgresqls(&pattern) => translated(&pattern)?,
             Some(pattern) => in_chrono(&pattern)?,
             None => {
                 return Err(Error::user(
@@ -157,6 +158,24 @@ fn in_chrono(pattern: &str) -> Result<String> {
     Ok(ours)
 }
 
+/// Of what follows a `%`: a letter, which a `-` may come before. Zero if there is none.
+fn directive_length(rest: &str) -> usize {
+    let sign = usize::from(rest.starts_with('-'));
+    if rest[sign..].starts_with(|it: char| it.is_ascii_alphabetic()) { sign + 1 } else { 0 }
+}
+
+/// `to_char` takes a format of `strftime` too, if that has none of PostgreSQL's patterns between its directives.
+fn is_postgresqls(format: &str) -> bool {
+    let has_pattern = |text: &str| {
+        ["yy", "hh"].iter().any(|it| text.to_lowercase().contains(it))
+            || PATTERNS.iter().any(|(theirs, _)| theirs.len() > 1 && text.contains(theirs))
+    };
+    let Some((first, rest)) = format.split_once('%') else { return true };
+    has_pattern(first)
+        || rest.split('%').all(|it| directive_length(it) == 0)
+        || rest.split('%').any(|it| has_pattern(&it[directive_length(it)..]))
+}
+
 /// DataFusion's `to_char` would give PostgreSQL's patterns back as they are, and so put all rows in one group.
 fn translated(mut pattern: &str) -> Result<String> {
     let mut ours = String::new();
@@ -168,11 +187,16 @@ fn translated(mut pattern: &str) -> Result<String> {
         if let Some((theirs, same)) = PATTERNS.into_iter().find(|(theirs, _)| is_next(theirs))
             && !LONGER_PATTERNS.into_iter().any(is_next)
         {
-            ours += if pattern.starts_with("am") { "%P" } else { same };
+            ours += if pattern.starts_with("am") || pattern.starts_with("pm") { "%P" } else { same };
             pattern = &pattern[theirs.len()..];
         } else if let Some((quoted, rest)) = pattern.strip_prefix('"').and_then(|it| it.split_once('"')) {
-            ours += quoted;
+            ours += &quoted.replace('%', "%%");
             pattern = rest;
+        } else if let Some(rest) = pattern.strip_prefix('%') {
+            // Ibis leaves some of strftime's among them.
+            let length = directive_length(rest);
+            ours += &if length == 0 { "%%".into() } else { in_chrono(&pattern[..=length])? };
+            pattern = &rest[length..];
         } else if next.is_ascii_punctuation() || next == ' ' {
             ours.push(next);
             pattern = &pattern[1..];
@@ -204,7 +228,7 @@ fn template(name: &str, args: &[&Expr]) -> Option<String> {
         ("last_day", [_]) => {
             "CAST(date_trunc('month', $1) + INTERVAL '1 month' - INTERVAL '1 day' AS DATE)".into()
         }
-        ("sign", [_]) => "CAST(signum($1) AS TINYINT)".into(),
+        ("sign", [_]) => "CAST(signum(nanvl(CAST($1 AS DOUBLE), 0)) AS TINYINT)".into(),
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => {
             let unit = unit.value.clone().into_string()?.to_lowercase();
             let unit = unit.trim_end_matches('s');

@@ -10,11 +10,12 @@
 use std::sync::Arc;
 
 use ballpark_catalog::{Nulls, Repeats};
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, Result};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Projection};
 
 use super::Reference;
+use crate::dialect::Kernel;
 use crate::largest_table;
 use crate::repeats_as;
 
@@ -84,12 +85,22 @@ fn lowered(sieve: &Join, moved: Moved) -> Result<Option<LogicalPlan>> {
     Ok(Some(LogicalPlan::Projection(Projection::try_new(columns, rows.into())?)))
 }
 
-/// Whether it is a NOT IN of something that could fail, above a hot join. Only a query with estimates asks that before the join.
-pub fn is_risked_for_estimates(step: &LogicalPlan) -> bool {
+/// Whether it has a NOT IN above a hot join, of something that could fail with this code. Only a query with estimates asks
+/// that before the join.
+pub fn is_risked_for_estimates(plan: &LogicalPlan, code: &str) -> bool {
     let is_hot_join = |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Join(it) if is_hot(it)));
-    matches!(step, LogicalPlan::Join(it) if it.null_aware
-        && it.on.iter().any(|(sought, _)| may_fail(sought))
-        && it.left.exists(is_hot_join).unwrap_or(false))
+    let fails = |part: &Expr| {
+        let divides = matches!(Kernel::called_by(part), Some((Kernel::Quotient, _)))
+            || matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Modulo);
+        Ok(if code == "division_by_zero" { divides } else { may_fail(part) })
+    };
+    let look = |step: &LogicalPlan| {
+        let is_risked = matches!(step, LogicalPlan::Join(it) if it.null_aware
+            && it.on.iter().any(|(sought, _)| sought.exists(fails).unwrap_or(true))
+            && it.left.exists(is_hot_join)?);
+        Ok(if is_risked { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    matches!(plan.apply_with_subqueries(look), Ok(TreeNodeRecursion::Stop))
 }
 
 fn may_fail(term: &Expr) -> bool {

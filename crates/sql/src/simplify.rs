@@ -30,18 +30,7 @@ const MOST_NESTED_CASTS: usize = 6;
 const BYTES_A_NODE: usize = 1 << 10;
 
 /// These stand for a CASE, a cast or a constant, and cannot be called.
-const SHORTHANDS: [&str; 10] = [
-    "coalesce",
-    "nvl",
-    "nvl2",
-    "arrow_cast",
-    "arrow_try_cast",
-    "cast_to_type",
-    "try_cast_to_type",
-    "now",
-    "current_date",
-    "current_time",
-];
+const SHORTHANDS: [&str; 6] = ["coalesce", "nvl", "nvl2", "now", "current_date", "current_time"];
 
 pub fn step(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
     let schema = match &plan {

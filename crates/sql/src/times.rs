@@ -2,12 +2,11 @@
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Interval, SelectItem, SetExpr, Statement, TimezoneInfo,
-    TypedString, UnaryOperator, Value,
+    BinaryOperator, CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
-use itertools::Itertools;
 
-use super::shorthand::{arguments, fill, text_of};
+use super::instants::AT_UTC;
+use super::shorthand::{arguments, fill, label, text_of};
 use crate::dialect::check_interval;
 
 /// Of one expression, before those inside it.
@@ -24,6 +23,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
             }
             time if is_instant(time) => in_zone(time, time_zone),
             _ if is_utc(time_zone) && !matches!(unnested(timestamp), Expr::AtTimeZone { .. }) => {
+                label(timestamp, AT_UTC.into());
                 fill("CAST($1 AS TIMESTAMP)", &[timestamp])
             }
             _ => {
@@ -91,35 +91,6 @@ fn is_instant(time: &Expr) -> bool {
     }
 }
 
-/// Which of a query's `width` columns its select list shows to be a TIMESTAMPTZ, if they are timestamps at all.
-pub fn instant_columns(sql: &str, width: usize) -> Vec<usize> {
-    let Ok(Statement::Query(query)) = crate::as_written(sql) else { return Vec::new() };
-    let SetExpr::Select(select) = &*query.body else { return Vec::new() };
-    let judge = |(item, column): (&SelectItem, usize)| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            Some(yields_instant(expr).then_some(column))
-        }
-        _ => None,
-    };
-    // A wildcard has any number of columns, so items are counted from each end up to one.
-    let leading = select.projection.iter().zip(0..width).map_while(judge);
-    let trailing = select.projection.iter().rev().zip((0..width).rev()).map_while(judge);
-    leading.chain(trailing).flatten().unique().collect()
-}
-
-fn yields_instant(expr: &Expr) -> bool {
-    const KEEPING_THE_TYPE: [&str; 6] = ["date_trunc", "coalesce", "greatest", "least", "min", "max"];
-    match unnested(expr) {
-        Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right } => {
-            yields_instant(left) || yields_instant(right)
-        }
-        Expr::Function(call) if KEEPING_THE_TYPE.contains(&call.name.to_string().to_lowercase().as_str()) => {
-            arguments(call).unwrap_or_default().into_iter().any(yields_instant)
-        }
-        other => is_instant(other),
-    }
-}
-
 fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
     use DataType::{Char, CharacterVarying, Text, Varchar};
     match expr {
@@ -136,7 +107,7 @@ fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
     }
 }
 
-fn has_zone(of: &DataType) -> bool {
+pub fn has_zone(of: &DataType) -> bool {
     matches!(of, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, ExprSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -23,6 +23,7 @@ use super::correlated::AMONG;
 use super::library::LIBRARY;
 use super::once::keep_draw;
 use crate::constants;
+use crate::dialect::Kernel;
 
 pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -37,6 +38,37 @@ pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     })
     .data()
+}
+
+/// DataFusion minds the NULLs of a `NOT IN` only if one of its columns can be NULL, though what is sought may be computed
+/// from those, as by NULLIF. There the subquery's column is declared to have NULLs.
+pub fn keep_for_join(step: LogicalPlan) -> Result<LogicalPlan> {
+    const NULLABLE: &str = "#nullable";
+    let LogicalPlan::Filter(filter) = &step else { return Ok(step) };
+    let given = filter.input.schema().clone();
+    let is_nullable = |column: &Column| given.field_from_column(column).is_ok_and(|it| it.is_nullable());
+    let declare = |mut part: Expr| {
+        let among = match &mut part {
+            Expr::InSubquery(among) if among.negated => Some(among),
+            Expr::Not(inner) => match &mut **inner {
+                Expr::InSubquery(among) => Some(among),
+                _ => None,
+            },
+            _ => None,
+        };
+        if let Some(InSubquery { expr: sought, subquery: Subquery { subquery: rows, .. }, .. }) = among
+            && sought.try_as_col().is_none()
+            && !sought.column_refs().into_iter().any(is_nullable)
+            && let [column] = &rows.schema().columns()[..]
+            && column.name != NULLABLE
+        {
+            let nullable = Kernel::Labelled.of(vec![Expr::Column(column.clone()), lit("or NULL")]);
+            let nullable = Projection::try_new(vec![nullable.alias(NULLABLE)], rows.clone())?;
+            *rows = LogicalPlan::Projection(nullable).into();
+        }
+        Ok(Transformed::yes(part))
+    };
+    step.map_expressions(|condition| condition.transform_up(declare)).data()
 }
 
 /// A subquery that becomes a join, with another name for its column if one of the `given` that is of no table has the same.

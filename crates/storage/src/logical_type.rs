@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow::temporal_conversions::time64ns_to_time;
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -22,10 +22,13 @@ pub enum LogicalType {
     Uuid,
     /// A list or a map, as JSON text.
     Json,
+    /// A timestamp that came with a zone, and is stored in UTC. SQL computes with it as with any other.
+    Instant,
 }
 
 impl LogicalType {
-    const ALL: [Self; 5] = [Self::HugeInt, Self::BareDecimal, Self::Time, Self::Uuid, Self::Json];
+    const ALL: [Self; 6] =
+        [Self::HugeInt, Self::BareDecimal, Self::Time, Self::Uuid, Self::Json, Self::Instant];
 
     /// As SQL declares it.
     pub fn name(self) -> &'static str {
@@ -35,6 +38,7 @@ impl LogicalType {
             Self::Time => "TIME",
             Self::Uuid => "UUID",
             Self::Json => "JSON",
+            Self::Instant => "TIMESTAMPTZ",
         }
     }
 
@@ -48,29 +52,36 @@ impl LogicalType {
             Self::HugeInt => DataType::Decimal128(38, 0),
             Self::BareDecimal => DataType::Decimal128(18, 3),
             Self::Time | Self::Uuid | Self::Json => DataType::Utf8View,
+            Self::Instant => DataType::Timestamp(TimeUnit::Microsecond, None),
         }
     }
 
     /// These keys are stored in the catalog, and must not change.
-    fn metadata_key(self) -> &'static str {
+    pub fn metadata_key(self) -> &'static str {
         match self {
             Self::HugeInt => "ballpark.hugeint",
             Self::BareDecimal => "ballpark.bare_decimal",
             Self::Time => "ballpark.time",
             Self::Uuid => "ballpark.uuid",
             Self::Json => "ballpark.json",
+            Self::Instant => "ballpark.instant",
         }
     }
 
     /// The logical type of a stored column, or of the column that would store this one.
     pub fn of(field: &Field) -> Option<Self> {
-        let is_marked = |it: &Self| {
-            field.metadata().contains_key(it.metadata_key()) && *field.data_type() == it.stored_type()
-        };
-        match field.data_type() {
+        let kind = field.data_type();
+        let fits = |stored: DataType| stored == *kind || stored.is_string() && kind.is_string();
+        match kind {
             DataType::Time32(_) | DataType::Time64(_) => Some(Self::Time),
-            _ => Self::ALL.into_iter().find(is_marked),
+            DataType::Timestamp(_, Some(_)) => Some(Self::Instant),
+            _ => Self::marked(field).filter(|it| fits(it.stored_type())),
         }
+    }
+
+    /// Also of a column of an answer whose values have yet to be cast to the stored type.
+    pub fn marked(field: &Field) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| field.metadata().contains_key(it.metadata_key()))
     }
 
     pub fn field(self, name: impl Into<String>) -> Field {
@@ -85,7 +96,7 @@ impl LogicalType {
             Self::Uuid => {
                 (Uuid::try_parse(text.trim()).ok().map(String::from), "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
             }
-            Self::HugeInt | Self::BareDecimal | Self::Json => return Ok(text.into()),
+            Self::HugeInt | Self::BareDecimal | Self::Json | Self::Instant => return Ok(text.into()),
         };
         canonical.ok_or_else(|| {
             let name = self.name();

@@ -47,21 +47,42 @@ impl Zone {
         instant.checked_add(i64::from(offset.seconds()) * MICROS_A_SECOND)
     }
 
-    /// `None` for a time that this zone's clocks skip, or show twice.
-    fn instant(&self, local: DateTime<Utc>) -> Option<DateTime<Utc>> {
+    fn instant(&self, local: DateTime<Utc>, at_a_change: AtAChange) -> Option<DateTime<Utc>> {
         let civil = Offset::UTC.to_datetime(with_same_rules(local.timestamp()));
-        let AmbiguousOffset::Unambiguous { offset } = self.0.to_ambiguous_timestamp(civil).offset() else {
-            return None;
+        let offset = match self.0.to_ambiguous_timestamp(civil).offset() {
+            AmbiguousOffset::Unambiguous { offset } => offset,
+            _ if at_a_change == AtAChange::Refuse => return None,
+            AmbiguousOffset::Gap { before: offset, .. } | AmbiguousOffset::Fold { after: offset, .. } => {
+                offset
+            }
         };
         local.checked_sub_signed(TimeDelta::seconds(offset.seconds().into()))
     }
 }
 
+/// What to make of a time that its zone's clocks skip, or show twice.
+#[derive(Clone, Copy, PartialEq)]
+enum AtAChange {
+    Refuse,
+    TakeTheLater,
+}
+
 /// Reads an ISO 8601 timestamp, which may end in `Z`, an offset or a zone's name. With none of them it is in UTC.
 /// `None` if the text is no such timestamp, or if its zone's clocks skip that time or show it twice.
 pub fn parse_instant(text: &str) -> Option<DateTime<Utc>> {
+    parse(text, AtAChange::Refuse)
+}
+
+/// As [`parse_instant`], but such a time is the later of the two that it could mean, as in PostgreSQL and DuckDB.
+pub fn parse_instant_in_sql(text: &str) -> Option<DateTime<Utc>> {
+    parse(text, AtAChange::TakeTheLater)
+}
+
+fn parse(text: &str, at_a_change: AtAChange) -> Option<DateTime<Utc>> {
     match split_zone_name(text) {
-        Some((time, name)) => Zone::named(name).ok()?.instant(string_to_datetime(&Utc, time).ok()?),
+        Some((time, name)) => {
+            Zone::named(name).ok()?.instant(string_to_datetime(&Utc, time).ok()?, at_a_change)
+        }
         None => string_to_datetime(&Utc, text).ok(),
     }
 }

@@ -55,6 +55,19 @@ impl Coordinator {
         self.queries.planner.plan(urgent, plan).await
     }
 
+    /// Works something out about a statement, from the tables that its plan would see.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        sql: &str,
+        caller: &Caller,
+        inspect: fn(&str, &ballpark_catalog::Snapshot) -> Result<T>,
+    ) -> Result<T> {
+        let snapshot = self.snapshot_for(caller, false).await?;
+        let (text, snapshot) = (sql.to_owned(), self.sight_of(&snapshot, caller, false));
+        let _room = self.queries.planner.room_for(sql).await;
+        self.plan_aside(caller, move || inspect(&text, &snapshot)).await
+    }
+
     /// Runs a query of the names of tables and columns. Dropping this cancels it.
     pub async fn compute_listing<T: Send + 'static, F>(
         &self,

@@ -205,10 +205,13 @@ impl Run {
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,
             ),
             // Only a subquery beside a join can have been asked too soon, and that takes three tables.
-            Err(error) if error.code == "bad_value" && self.publisher.latest().inputs.len() >= 3 => {
+            Err(error)
+                if ["bad_value", "overflow", "division_by_zero"].contains(&error.code.as_str())
+                    && self.publisher.latest().inputs.len() >= 3 =>
+            {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-                let now = self.publisher.bookmark().asked;
-                let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot, now);
+                let (now, code) = (self.publisher.bookmark().asked, error.code.clone());
+                let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot, now, &code);
                 match self.coordinator.queries.planner.plan(self.urgent, plan).await {
                     Ok(Some(plan)) => Ending::Exact(self.start_again(&plan).await?),
                     _ => return Err(error),

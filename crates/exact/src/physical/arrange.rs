@@ -24,6 +24,7 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use super::opaque::OpaqueExec;
+use super::peers::with_peers_together;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -36,7 +37,9 @@ pub struct Arrange {
 impl PhysicalOptimizerRule for Arrange {
     fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
         plan.transform_up(|step| {
-            arranged(step, options.execution.target_partitions, self.most_kept).map(Transformed::yes)
+            arranged(step, options.execution.target_partitions, self.most_kept)
+                .and_then(with_peers_together)
+                .map(Transformed::yes)
         })
         .data()
     }

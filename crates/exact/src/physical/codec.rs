@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fragment::{Fragment, FragmentExec, Steps};
 use super::opaque::OpaqueExec;
+use super::peers::PeersExec;
 use super::sink::SinkExec;
 use super::{Batches, BatchesExec};
 use crate::scan::{Scan, ScanExec, Unit};
@@ -25,6 +26,7 @@ enum Step {
     Batches(Bytes),
     Fragment { steps: Bytes, id: u128, units: Vec<Arc<Unit>>, replayed: Vec<usize>, streams: usize },
     Barrier,
+    Peers,
 }
 
 #[derive(Debug)]
@@ -41,6 +43,7 @@ impl PhysicalExtensionCodec for Codec {
         Ok(match (postcard::from_bytes(bytes).map_err(Error::bug)?, inputs) {
             (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
             (Step::Barrier, [input]) => OpaqueExec::of(input.clone(), true),
+            (Step::Peers, [input]) => Arc::new(PeersExec(input.clone())),
             (Step::Sink(order), [input]) => SinkExec::over(input.clone(), order),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
@@ -60,6 +63,8 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<()> {
         let step = if let Some(OpaqueExec { is_barrier, .. }) = node.downcast_ref() {
             if *is_barrier { Step::Barrier } else { Step::Opaque }
+        } else if node.is::<PeersExec>() {
+            Step::Peers
         } else if let Some(SinkExec { order, .. }) = node.downcast_ref() {
             Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {

@@ -6,7 +6,6 @@
 //! A window can take as long over one batch, if each row's frame is large, so its aggregate fails likewise.
 //! So does a dear function of text, which is given a few rows at a time.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -16,22 +15,20 @@ use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::function::{
-    AccumulatorArgs, ExpressionArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs,
-};
-use datafusion::logical_expr::window_state::WindowAggState;
+use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, Join, LogicalPlan, PartitionEvaluator,
-    ScalarUDF, Signature, Volatility, Window, WindowFunctionDefinition, WindowUDF, WindowUDFImpl, create_udf,
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, Join, LogicalPlan, ScalarUDF,
+    Signature, Volatility, Window, WindowFunctionDefinition, create_udf,
 };
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
-use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 
+use super::ignore_nulls::IgnoringNulls;
 use crate::node::Sandbox;
 
-fn require_open() -> Result<()> {
+pub fn require_open() -> Result<()> {
     if Sandbox::is_closed_here() { exec_err!("the attempt is over") } else { Ok(()) }
 }
 
@@ -80,9 +77,10 @@ fn with_stoppable_aggregates(window: Window) -> Result<Window> {
         // Such a window is never sent to a worker, which would not know this function.
         if let Expr::WindowFunction(call) = &mut expr
             && call.params.null_treatment == Some(NullTreatment::IgnoreNulls)
+            && (["lag", "lead"].contains(&call.fun.name()) || call.fun.name().ends_with("_value"))
             && let WindowFunctionDefinition::WindowUDF(function) = &mut call.fun
         {
-            *function = Arc::new(StoppableSearch(function.clone()).into());
+            *function = Arc::new(IgnoringNulls(function.clone()).into());
         }
         name.restore(expr)
     };
@@ -91,78 +89,6 @@ fn with_stoppable_aggregates(window: Window) -> Result<Window> {
         window.input,
         window.schema,
     )
-}
-
-/// Under IGNORE NULLS, each row may search all the rest of its partition.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct StoppableSearch(Arc<WindowUDF>);
-
-impl WindowUDFImpl for StoppableSearch {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        self.0.coerce_types(types)
-    }
-
-    fn field(&self, arguments: WindowUDFFieldArgs) -> Result<FieldRef> {
-        self.0.field(arguments)
-    }
-
-    fn expressions(&self, arguments: ExpressionArgs) -> Vec<Arc<dyn PhysicalExpr>> {
-        self.0.expressions(arguments)
-    }
-
-    fn partition_evaluator(&self, arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        Ok(Box::new(SearchWhileOpen(self.0.partition_evaluator_factory(arguments)?)))
-    }
-}
-
-#[derive(Debug)]
-struct SearchWhileOpen(Box<dyn PartitionEvaluator>);
-
-impl PartitionEvaluator for SearchWhileOpen {
-    fn evaluate(&mut self, values: &[ArrayRef], frame: &Range<usize>) -> Result<ScalarValue> {
-        require_open()?;
-        self.0.evaluate(values, frame)
-    }
-
-    fn evaluate_all(&mut self, values: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        self.0.evaluate_all(values, rows)
-    }
-
-    fn evaluate_all_with_rank(&self, rows: usize, ranks: &[Range<usize>]) -> Result<ArrayRef> {
-        self.0.evaluate_all_with_rank(rows, ranks)
-    }
-
-    fn memoize(&mut self, state: &mut WindowAggState) -> Result<()> {
-        self.0.memoize(state)
-    }
-
-    fn get_range(&self, at: usize, rows: usize) -> Result<Range<usize>> {
-        self.0.get_range(at, rows)
-    }
-
-    fn is_causal(&self) -> bool {
-        self.0.is_causal()
-    }
-
-    fn supports_bounded_execution(&self) -> bool {
-        self.0.supports_bounded_execution()
-    }
-
-    fn uses_window_frame(&self) -> bool {
-        self.0.uses_window_frame()
-    }
-
-    fn include_rank(&self) -> bool {
-        self.0.include_rank()
-    }
 }
 
 /// An aggregate that gives no more values once the sandbox has closed.

@@ -101,7 +101,7 @@ impl Deferred {
         avoided: &[Source],
     ) -> Result<Statement, Error> {
         let (logical, inputs) = (self.logical.clone(), self.inputs.clone());
-        let block = Typed { sql, snapshot, logical, inputs, began: self.began };
+        let block = Typed { sql, snapshot, logical, inputs, began: self.began, marks: Vec::new() };
         let answer = |to: &LogicalPlan| answers.get(self.written.iter().position(|it| it == to)?);
         let written = write_in(block.logical.clone(), &mut |subquery| match answer(&subquery) {
             Some(rows) if rows.num_rows() <= MOST_VALUES => Ok(rows.clone()),

@@ -68,7 +68,9 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
 
 /// A column, given the type in which it is stored.
 fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
-    stored_field(normalize(&column.name), stored, LogicalType::named(&column.data_type.to_string()))
+    let instant = ballpark_sql::has_zone(&column.data_type).then_some(LogicalType::Instant);
+    let logical = instant.or(LogicalType::named(&column.data_type.to_string()));
+    stored_field(normalize(&column.name), stored, logical)
 }
 
 /// The shard key and the time column.

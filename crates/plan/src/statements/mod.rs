@@ -59,8 +59,13 @@ pub fn plan_exactly_at(sql: &str, snapshot: &Snapshot, reason: &str, now: System
 }
 
 /// For a query that has failed on a value: a plan that may never come to that row, if it has one.
-pub fn plan_cautiously(sql: &str, snapshot: &Snapshot, now: SystemTime) -> Result<Option<ExactPlan>> {
-    paths::cautious(&typed(sql, snapshot)?.at(now))
+pub fn plan_cautiously(
+    sql: &str,
+    snapshot: &Snapshot,
+    now: SystemTime,
+    code: &str,
+) -> Result<Option<ExactPlan>> {
+    paths::cautious(&typed(sql, snapshot)?.at(now), code)
 }
 
 fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {

@@ -26,7 +26,7 @@ pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
                 "bad_request",
                 format!("an empty list must follow IN, as in id IN ${number}"),
             )),
-            Ok(items) if items.is_empty() => Ok(text::NO_ITEMS.into()),
+            Ok(items) if items.is_empty() => Ok(ballpark_sql::NO_ITEMS.into()),
             Ok(items) => Ok(items.into_iter().map(scalar).collect::<Result<Vec<_>>>()?.join(", ")),
             Err(_) => scalar(value),
         };

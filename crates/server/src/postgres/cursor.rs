@@ -9,6 +9,7 @@ pub enum Cursor<'a> {
     Declare { name: String, query: &'a str },
     Fetch { name: String, count: usize },
     Close { name: String },
+    CloseAll,
 }
 
 impl<'a> Cursor<'a> {
@@ -41,6 +42,9 @@ impl<'a> Cursor<'a> {
                     _ => return Err(unsupported()),
                 };
                 Self::Fetch { name: name.into(), count }
+            }
+            ["close", "all"] if matches!(&tokens[1].0, Token::Word(it) if it.quote_style.is_none()) => {
+                Self::CloseAll
             }
             ["close", name] => Self::Close { name: name.into() },
             ["declare" | "move", ..] => return Err(unsupported()),

@@ -1,12 +1,13 @@
 //! An array as the parameter of `= ANY(..)`, which is how PostgreSQL's drivers pass a list.
 
 use ballpark_error::{Error, Result};
+use ballpark_sql::NO_ITEMS;
 use bytes::Buf;
 use pgwire::api::Type;
 
 use super::values::literal;
 use crate::gateway::check_length;
-use crate::text::NO_ITEMS;
+use crate::text;
 
 /// The items of any other array are read as texts.
 const ITEM_TYPES: [(Type, Type); 13] = [
@@ -25,13 +26,17 @@ const ITEM_TYPES: [(Type, Type); 13] = [
     (Type::UUID_ARRAY, Type::UUID),
 ];
 
-/// What is to follow IN, without its parentheses.
-pub fn items(array: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
+/// What is to follow IN, without its parentheses. Each item is `cast_to` a type of SQL, if the array was.
+pub fn items(array: Option<&[u8]>, oid: u32, is_binary: bool, cast_to: Option<&str>) -> Result<String> {
     let Some(array) = array else { return Ok("NULL".into()) };
     let mut items = String::new();
     let mut add = |item: Option<&[u8]>, oid| {
         items += if items.is_empty() { "" } else { ", " };
-        let item = literal(item, oid, is_binary)?;
+        let mut item = literal(item, oid, is_binary)?;
+        if let Some(to) = cast_to {
+            item = plain_integer(&item)
+                .map_or(format!("CAST({item} AS {to})"), |it| text::literal(Some(it), cast_to));
+        }
         items += plain_integer(&item).unwrap_or(&item);
         check_length(&items)
     };
@@ -47,7 +52,12 @@ pub fn items(array: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> 
 /// As plain digits, a long list of them counts little toward the planner's limits.
 fn plain_integer(literal: &str) -> Option<&str> {
     let (digits, sql_type) = literal.strip_prefix("CAST('")?.split_once("' AS ")?;
-    (["INTEGER)", "BIGINT)"].contains(&sql_type) && digits.parse::<i64>().is_ok()).then_some(digits)
+    let is_whole = ["INT)", "INTEGER)", "BIGINT)"].contains(&sql_type) || sql_type.ends_with(", 0)");
+    (is_whole && digits.parse::<i64>().is_ok()).then_some(digits)
+}
+
+pub fn array_of(item: &Type) -> u32 {
+    ITEM_TYPES.iter().find(|(_, it)| it == item).map_or(Type::TEXT_ARRAY.oid(), |(array, _)| array.oid())
 }
 
 pub fn is_array(oid: u32) -> bool {

@@ -4,6 +4,7 @@
 //! a client has pipelined a message, which every driver does, so a disconnect would not cancel; and it keeps
 //! messages and prepared statements of any size and number.
 
+mod asked;
 mod cancel;
 mod command;
 mod copy;
@@ -119,24 +120,38 @@ struct Conversation {
 
 struct Prepared {
     sql: String,
+    /// As the client has stated them, or else zero.
     parameter_types: Vec<u32>,
+    /// Those in which it has been asked for the latter, once the statement has been described.
+    asked_types: Vec<asked::Asked>,
     /// Shared with its portals. JDBC describes one of those, and reads the rows of all later ones by that.
     described: Described,
 }
 
 impl Prepared {
     /// The statement with these values, each of which may be in binary.
-    fn bound<'v>(&self, values: impl Iterator<Item = (Option<&'v [u8]>, bool)>) -> Result<String> {
+    fn bound<'v>(
+        &self,
+        values: impl Iterator<Item = (Option<&'v [u8]>, bool)>,
+        types: &[u32],
+    ) -> Result<String> {
         let has_lists = !self.parameter_types.is_empty() && !pg_catalog::is_asked_by(&self.sql);
         let (sql, lists) = match has_lists {
             true => text::with_lists_after_in(&self.sql),
             false => (self.sql.clone(), Default::default()),
         };
-        let values = (1..).zip(values.zip(&self.parameter_types));
-        let literals = values.map(|(number, ((value, is_binary), &oid))| match lists.contains(&number) {
-            true => lists::items(value, oid, is_binary),
-            false if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
-            false => values::literal(value, oid, is_binary),
+        let values = (1..).zip(values.zip(types));
+        let literals = values.map(|(number, ((value, is_binary), &oid))| match lists.get(&number) {
+            Some(cast) => lists::items(value, oid, is_binary, cast.as_deref()),
+            None if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
+            // A text keeps no type, since a cast to the one that was asked for could round it.
+            None if oid == 0
+                && is_binary
+                && let Some((asked, value)) = self.asked_types.get(number - 1).zip(value) =>
+            {
+                asked.literal(value)
+            }
+            None => values::literal(value, oid, is_binary),
         });
         text::bind(&sql, &literals.collect::<Result<Vec<_>>>()?)
     }
@@ -234,7 +249,7 @@ impl Conversation {
         let reply = match message {
             In::Query(query) => return self.script(&query.query).await,
             In::Parse(parse) => self.parse(parse)?,
-            In::Bind(bind) => self.bind(bind)?,
+            In::Bind(bind) => self.bind(bind).await?,
             In::Describe(it) if it.target_type == TARGET_TYPE_BYTE_STATEMENT => {
                 self.describe_statement(&it.name.unwrap_or_default()).await?
             }
@@ -339,16 +354,36 @@ impl Conversation {
             ));
         }
         self.make_room(sql.len() + size_of_val(&type_oids[..]))?;
-        let prepared = Prepared { sql, parameter_types: type_oids, described: Described::default() };
+        let prepared = Prepared {
+            sql,
+            parameter_types: type_oids,
+            asked_types: Vec::new(),
+            described: Described::default(),
+        };
         keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
         Ok(Out::ParseComplete(ParseComplete::new()))
     }
 
-    fn bind(&mut self, bind: Bind) -> Result<Out> {
+    async fn bind(&mut self, bind: Bind) -> Result<Out> {
         let prepared = find(&mut self.statements, &bind.statement_name.unwrap_or_default())?;
         afford_tokens(&prepared.sql)?;
         let formats = (0..).map(|at| values::is_binary(&bind.parameter_format_codes, at));
-        let sql = prepared.bound(bind.parameters.iter().map(Option::as_deref).zip(formats))?;
+        let given = Vec::from_iter(bind.parameters.iter().map(Option::as_deref).zip(formats));
+        let mut types = prepared.parameter_types.clone();
+        let has_offset = |&at: &usize| {
+            types[at] == 0 && matches!(given.get(at), Some((Some(text), false)) if asked::has_offset(text))
+        };
+        let with_offsets = Vec::from_iter((0..types.len()).filter(has_offset));
+        // JDBC adds its own offset unasked. Any other client has written one on purpose, so it is not dropped.
+        if self.session.sees_instants() && !with_offsets.is_empty() {
+            let inferred = self.cancel.or(self.session.parameter_types(&prepared.sql)).await?;
+            for at in with_offsets {
+                let place = inferred.get(at).and_then(Option::as_ref);
+                let own = place.and_then(asked::type_for_offset);
+                types[at] = own.map_or(0, |it| it.oid());
+            }
+        }
+        let sql = prepared.bound(given.into_iter(), &types)?;
         let portal = Portal {
             value_bytes: value_bytes(prepared, &sql),
             sql,
@@ -363,14 +398,45 @@ impl Conversation {
 
     async fn describe_statement(&mut self, name: &str) -> Result<Out> {
         let prepared = find(&mut self.statements, name)?;
-        let sql = prepared.bound(std::iter::repeat((None, false)))?;
-        let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
+        let mut sql = prepared.bound(std::iter::repeat((None, false)), &prepared.parameter_types)?;
+        // A format or a decimal decides a column's type. JDBC sends its values right behind this, and those stand in best.
+        if let Ok(Some(In::Bind(next))) = timeout(TIME_TO_SYNC, self.wire.peek()).await
+            && next.statement_name.as_deref().unwrap_or_default() == name
+        {
+            let typed = next.parameters.iter().zip(&prepared.parameter_types);
+            let typed = typed.map(|(value, &oid)| value.as_deref().filter(|_| oid != 0));
+            let formats = (0..).map(|at| values::is_binary(&next.parameter_format_codes, at));
+            sql = prepared.bound(typed.zip(formats), &prepared.parameter_types)?;
+        }
         let described = self.describe(&sql).await?;
+        let types = self.asked_types(name).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
         let prepared = find(&mut self.statements, name)?;
         *prepared.described.lock() =
             described.clone().map(|it| Told::new(it, &sql, value_bytes(prepared, &sql)));
-        Ok(description(described.as_ref(), &[]))
+        Ok(description(described.as_ref(), &[], !prepared.parameter_types.is_empty()))
+    }
+
+    /// They are settled once, since the client encodes all later values by them.
+    async fn asked_types(&mut self, name: &str) -> Result<Vec<u32>> {
+        let Prepared { sql, parameter_types, asked_types, .. } = find(&mut self.statements, name)?;
+        if asked_types.is_empty() {
+            let inferred = match parameter_types.contains(&0) {
+                true => self.cancel.or(self.session.parameter_types(sql)).await?,
+                false => Vec::new(),
+            };
+            let ((_, lists), sees_instants) = (text::with_lists_after_in(sql), self.session.sees_instants());
+            let asked = |at: usize| {
+                asked::Asked::of(
+                    inferred.get(at).and_then(Option::as_ref),
+                    lists.contains_key(&(at + 1)),
+                    sees_instants,
+                )
+            };
+            asked_types.extend((0..parameter_types.len()).map(asked));
+        }
+        let both = parameter_types.iter().zip(asked_types);
+        Ok(both.map(|(&stated, asked)| if stated == 0 { asked.oid } else { stated }).collect())
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Out> {
@@ -379,7 +445,7 @@ impl Conversation {
         let described = if known.is_some() { known } else { self.describe(&sql).await? };
         let portal = find(&mut self.portals, name)?;
         *portal.described.lock() = described.clone().map(|it| Told::new(it, &sql, portal.value_bytes));
-        Ok(description(described.as_ref(), &portal.formats))
+        Ok(description(described.as_ref(), &portal.formats, portal.value_bytes.is_some()))
     }
 
     async fn describe(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
@@ -504,6 +570,11 @@ impl Conversation {
                 find(&mut self.portals, &name)?.reply = Some(reply);
                 Reply { rows: Some(rows.slice(0, count)), unread, ..Reply::tag(&format!("FETCH {count}")) }
             }
+            Cursor::CloseAll => {
+                // A portal may be running this very statement.
+                self.portals.retain(|_, portal| text::verb(&portal.sql) == "CLOSE");
+                Reply::tag("CLOSE CURSOR ALL")
+            }
             Cursor::Close { name } => {
                 self.portals.remove(&name);
                 Reply::tag("CLOSE CURSOR")
@@ -577,8 +648,13 @@ fn pieces(rows: &RecordBatch, cancel: Cancel) -> impl Iterator<Item = Result<Rec
     pieces.map(move |(at, piece)| if at == 0 { piece } else { cancel.check().and(piece) })
 }
 
-fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {
-    schema.map_or(Out::NoData(NoData::new()), |schema| Out::RowDescription(values::describe(schema, formats)))
+/// The places of a decimal may follow a parameter's value, and JDBC reads all later rows by what it is told once. So with
+/// parameters, none are stated.
+fn description(schema: Option<&SchemaRef>, formats: &[i16], has_parameters: bool) -> Out {
+    let Some(schema) = schema else { return Out::NoData(NoData::new()) };
+    let mut columns = values::describe(schema, formats);
+    columns.fields.iter_mut().filter(|_| has_parameters).for_each(|it| it.type_modifier = -1);
+    Out::RowDescription(columns)
 }
 
 fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T> {

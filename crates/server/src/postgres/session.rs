@@ -1,15 +1,19 @@
 //! One PostgreSQL connection's state, and what each command does to it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::Setting;
 use ballpark_cluster::{Caller, Cancellation, SnapshotId, Unread};
 use ballpark_error::{Error, Result};
+use ballpark_sql::{ParameterType, TimeKind};
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
-use super::settings::{Assignment, Isolation, Modes, Settings};
+use super::cursor::Cursor;
+use super::settings::{Assignment, Isolation, Modes, Settings, Shown};
 use super::transaction::{Next, Transaction, only_reads};
 use super::{copy, pg_catalog, values};
 use crate::earshot::Earshot;
@@ -166,7 +170,7 @@ impl Session {
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
                 let schema = self.gateway.describe(sql, self.precision(&caller)?, &caller).await?;
-                self.for_client(RecordBatch::new_empty(schema), sql)?.schema()
+                self.for_client(&RecordBatch::new_empty(schema))?.schema()
             }
             _ => return Ok(None),
         };
@@ -262,7 +266,7 @@ impl Session {
                 };
                 match whole {
                     Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
-                        Reply { notice, unread: Some(unread), ..Reply::rows(self.for_client(rows, sql)?) }
+                        Reply { notice, unread: Some(unread), ..Reply::rows(self.for_client(&rows)?) }
                     }
                     Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
                         "INSERT" => format!("INSERT 0 {rows}"),
@@ -275,13 +279,25 @@ impl Session {
         })
     }
 
-    /// A client outside UTC would misread an instant that came without a zone.
-    fn for_client(&self, rows: RecordBatch, sql: &str) -> Result<RecordBatch> {
-        let has_times = rows.columns().iter().any(|it| matches!(it.data_type(), DataType::Timestamp(..)));
-        if self.settings.has_local_client && has_times {
-            values::with_zoned_instants(&rows, sql)
-        } else {
-            Ok(rows)
+    /// A client outside UTC would misread any instant that came without a zone. Others get one where they ask for it.
+    fn for_client(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        values::with_zones(
+            rows,
+            if self.sees_instants() { TimeKind::Instant } else { TimeKind::StatedInstant },
+        )
+    }
+
+    pub fn sees_instants(&self) -> bool {
+        self.settings.has_local_client
+    }
+
+    /// For each of a statement's parameters, the type that its place gives it.
+    pub async fn parameter_types(&self, sql: &str) -> Result<Vec<Option<ParameterType>>> {
+        match Command::of(sql) {
+            Ok(Command::Planned) if Cursor::of(sql)?.is_none() => {
+                self.gateway.parameter_types(sql, &self.caller(Next::More)?).await
+            }
+            _ => Ok(Vec::new()),
         }
     }
 
@@ -319,7 +335,7 @@ impl Session {
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
         let relations = self.gateway.relations(caller).await?;
-        pg_catalog::answer(sql, relations, self.settings.shown(), &self.gateway.coordinator, caller).await
+        pg_catalog::answer(sql, relations, self.shown(caller), &self.gateway.coordinator, caller).await
     }
 
     /// Notes the settings as they are, for a rollback.
@@ -339,10 +355,16 @@ impl Session {
         Ok(())
     }
 
+    fn shown(&self, caller: &Caller) -> Shown {
+        let seconds =
+            caller.setting(&self.gateway.coordinator.catalog.known().access, Setting::StatementTimeout);
+        self.settings.shown(seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()))
+    }
+
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {
         Ok(match setting.strip_prefix("ballpark.") {
             Some(own) => self.precision(caller)?.show(own),
-            None => self.settings.shown().remove(setting),
+            None => self.shown(caller).remove(setting),
         })
     }
 }

@@ -168,7 +168,7 @@ impl Settings {
     pub fn assign(&mut self, Assignment { name, value, is_local }: &Assignment) -> Result<()> {
         let rule = Rule::of(name)?;
         let value = value.as_ref().map(|value| rule.value_to_keep(name, value)).transpose()?.flatten();
-        if matches!(rule, Rule::Harmless | Rule::Fixed { .. }) {
+        if matches!(rule, Rule::Fixed { .. }) {
             return Ok(());
         }
         self.local.remove(name);
@@ -216,8 +216,11 @@ impl Settings {
         })
     }
 
-    pub fn shown(&self) -> Shown {
-        let mut shown = Shown::from(FIXED.map(|(name, value)| (name, value.into())));
+    /// `users_timeout` is the limit that an admin has set, which no connection can lift.
+    pub fn shown(&self, users_timeout: Option<Duration>) -> Shown {
+        let mut shown = Shown::from([("application_name", String::new())]);
+        shown.extend(HARMLESS.into_iter().filter_map(|name| Some((name, self.get(name)?.into()))));
+        shown.extend(FIXED.map(|(name, value)| (name, value.into())));
         shown.insert(READ_ONLY, on_or_off(self.is_read_only()));
         shown.insert(DEFAULT_READ_ONLY, self.get(DEFAULT_READ_ONLY).unwrap_or("off").into());
         shown.insert(ISOLATION, self.isolation().name().into());
@@ -225,7 +228,15 @@ impl Settings {
             DEFAULT_ISOLATION,
             self.get(DEFAULT_ISOLATION).unwrap_or(Isolation::default().name()).into(),
         );
-        shown.insert(TIMEOUT, self.get(TIMEOUT).unwrap_or("0").into());
+        let own = self.statement_timeout().ok().flatten();
+        shown.insert(
+            TIMEOUT,
+            match users_timeout.filter(|limit| own.is_none_or(|own| *limit < own)) {
+                Some(limit) if limit.subsec_nanos() == 0 => format!("{}s", limit.as_secs()),
+                Some(limit) => format!("{}ms", limit.as_millis()),
+                None => self.get(TIMEOUT).unwrap_or("0").into(),
+            },
+        );
         shown
     }
 
@@ -290,7 +301,7 @@ impl Rule {
     /// `None` if the value is accepted, and nothing depends on it.
     fn value_to_keep(&self, name: &str, value: &str) -> Result<Option<String>> {
         match self {
-            Self::Harmless => Ok(None),
+            Self::Harmless => Ok(Some(format!("{value:.LONGEST_VALUE$}"))),
             Self::Fixed { accepts, .. } if accepts(value) => Ok(None),
             Self::Fixed { advice, .. } => {
                 Err(Error::user("unsupported", format!("{name} cannot be '{value:.100}': {advice}")))

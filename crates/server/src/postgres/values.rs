@@ -3,11 +3,12 @@
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
 use ballpark_error::{Error, Result};
+use ballpark_sql::TimeKind;
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
@@ -41,27 +42,28 @@ pub fn pg_type(kind: &DataType) -> (Type, i32) {
     (plain, -1)
 }
 
-/// The answer to `sql`, with a zone on the timestamps that are instants.
-pub fn with_zoned_instants(rows: &RecordBatch, sql: &str) -> Result<RecordBatch> {
-    let mut columns = rows.columns().to_vec();
-    for at in ballpark_sql::instant_columns(sql, columns.len()) {
-        if let DataType::Timestamp(unit, None) = *columns[at].data_type() {
+/// The same rows, with a zone on the timestamps that are instants of this kind or a greater one, and with no marks.
+pub fn with_zones(rows: &RecordBatch, least: TimeKind) -> Result<RecordBatch> {
+    let column = |(field, values): (&FieldRef, &ArrayRef)| {
+        let values = match *values.data_type() {
             // A cast from a timestamp would go through the calendar, which has no infinity.
-            let counts = cast(&columns[at], &DataType::Int64)?;
-            columns[at] = cast(&counts, &DataType::Timestamp(unit, Some("+00:00".into())))?;
-        }
+            DataType::Timestamp(unit, None) if TimeKind::of(field) >= least => {
+                cast(&cast(values, &DataType::Int64)?, &DataType::Timestamp(unit, Some("+00:00".into())))?
+            }
+            _ => values.clone(),
+        };
+        Ok((field.name().clone(), values, true))
+    };
+    let columns = rows.schema_ref().fields().iter().zip(rows.columns()).map(column);
+    match columns.collect::<Result<Vec<_>>>()? {
+        none if none.is_empty() => Ok(rows.clone()),
+        columns => Ok(RecordBatch::try_from_iter_with_nullable(columns)?),
     }
-    Ok(RecordBatch::try_from_iter(rows.schema_ref().fields().iter().map(|it| it.name()).zip(columns))?)
 }
 
 /// A message gives no format, or one for all values, or one for each.
 pub fn is_binary(formats: &[i16], at: usize) -> bool {
     formats.get(at).or(formats.first()) == Some(&1)
-}
-
-/// A parameter of unstated type is asked for as text.
-pub fn or_text(oid: u32) -> u32 {
-    if oid == 0 { Type::TEXT.oid() } else { oid }
 }
 
 pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
@@ -256,15 +258,21 @@ fn write_numeric(decimal: &str) -> Vec<u8> {
     head.iter().chain(&digits[first..end]).flat_map(|word| word.to_be_bytes()).collect()
 }
 
-fn read_numeric(bytes: &[u8]) -> Option<String> {
+pub fn read_numeric(bytes: &[u8]) -> Option<String> {
     let words: Vec<_> = bytes.as_chunks().0.iter().map(|&word| u16::from_be_bytes(word)).collect();
-    let [_, power, sign @ (0 | NEGATIVE), scale @ 0..=38, ref digits @ ..] = words[..] else { return None };
+    let [_, power, sign @ (0 | NEGATIVE), scale @ 0..=1100, ref digits @ ..] = words[..] else { return None };
     let power = Some(i32::from(power as i16)).filter(|power| *power < 10)?;
     let digit = |at: i32| {
         format!("{:04}", usize::try_from(power - at).ok().and_then(|at| digits.get(at)).unwrap_or(&0))
     };
     let whole: String = (0..=power.max(0)).rev().map(digit).collect();
-    let fraction: String = (-10..0).rev().map(digit).collect();
+    let fraction: String = (-i32::from(scale.div_ceil(4))..0).rev().map(digit).collect();
     let (sign, point) = (if sign == 0 { "" } else { "-" }, if scale == 0 { "" } else { "." });
-    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]))
+    let number = format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]);
+    // asyncpg sends a float with all the digits of its binary value, of which 1.1 has 52.
+    let is_exact = |float: &f64| format!("{float:.*}", usize::from(scale)) == number;
+    match number.parse::<f64>().ok().filter(|_| number.len() > 38).filter(is_exact) {
+        Some(float) if float.fract() != 0.0 => Some(float.to_string()),
+        _ => (scale <= 38).then_some(number),
+    }
 }

@@ -126,6 +126,15 @@ impl Wire {
         Ok(Next::More)
     }
 
+    /// The next message, which is left for [`Self::receive`].
+    pub async fn peek(&mut self) -> Option<&In> {
+        if self.early.is_empty() {
+            let message = self.read().await?;
+            self.early.push_back(message);
+        }
+        self.early.front()
+    }
+
     /// Waits for the client to go, keeping what it sends meanwhile. The heartbeat is the one message that the
     /// protocol allows at any time and no client shows: the value of a setting.
     pub async fn closed(&mut self) {

@@ -6,12 +6,13 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::functions::core::{coalesce, nullif};
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, TryCast, Values,
-    WindowFrame, WindowFrameBound, binary_expr, cast, lit, when,
+    WindowFrame, WindowFrameBound, binary_expr, cast, lit, try_cast, when,
 };
 use itertools::Itertools;
 
@@ -137,6 +138,21 @@ impl Adapter {
         }
         match &mut expr {
             Expr::ScalarFunction(call) if call.name() == "coalesce" => call.func = coalesce(),
+            Expr::ScalarFunction(call)
+                if let ("cast_to_type" | "try_cast_to_type", [value, like]) =
+                    (call.name(), &call.args[..]) =>
+            {
+                let convert = if call.name() == "cast_to_type" { cast } else { try_cast };
+                return self.adapt(convert(value.clone(), self.type_of(like)));
+            }
+            // No row can leave the frame of DataFusion's.
+            Expr::WindowFunction(call)
+                if ["bool_or", "bool_and"].contains(&call.fun.name())
+                    && call.params.args.iter().all(|it| self.type_of(it) == DataType::Boolean) =>
+            {
+                call.fun = if call.fun.name() == "bool_or" { max_udaf() } else { min_udaf() }.into();
+                call.params.distinct = false;
+            }
             // DataFusion drops a key that is repeated from its rows, but not from their type.
             Expr::AggregateFunction(call) => {
                 let keys = &mut call.params.order_by;

@@ -50,9 +50,10 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use ballpark_storage::LogicalType;
 use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::functions::math::expr_fn::power;
+use datafusion::functions::math::expr_fn::{power, sqrt};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::functions_aggregate::variance::{var_pop_udaf, var_samp_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
@@ -74,11 +75,11 @@ pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
 pub use lossless::{Lossless, outgrows_float};
-pub use numbers::{follow_numbers, logical_types_of};
+pub(crate) use numbers::{follow_numbers, label_of};
 use picks::Pick;
 pub use quantile::{Quantile, Quantiles};
 use sliding::WindowSum;
-pub use spelling::{Spelling, check_interval};
+pub use spelling::{Spelling, check_interval, has_zone};
 pub use stepwise::in_steps;
 use sums::LongSum;
 use text::Lengthening;
@@ -236,6 +237,11 @@ impl ExprPlanner for Dialect {
         };
         if let Some(planned) = sum_or_mean(raw.func.name(), &raw.args, call) {
             return Ok(PlannerResult::Planned(planned));
+        }
+        // DataFusion's take no DISTINCT, though its variances do.
+        if raw.distinct && raw.func.name().starts_with("stddev") {
+            let variance = if raw.func.name() == "stddev_pop" { var_pop_udaf() } else { var_samp_udaf() };
+            return Ok(PlannerResult::Planned(sqrt(call(variance, raw.args.clone()))));
         }
         let Some(quantile) = Quantile::named(raw.func.name()) else {
             return Ok(PlannerResult::Original(raw));

@@ -84,7 +84,7 @@ impl Number {
     fn of_column(column: &FieldRef) -> Self {
         match LogicalType::of(column) {
             Some(LogicalType::HugeInt) => HUGEINT,
-            Some(LogicalType::BareDecimal) | None => Self::of(column.data_type()),
+            Some(LogicalType::BareDecimal | LogicalType::Instant) | None => Self::of(column.data_type()),
             Some(other) => StoredAsText(other),
         }
     }
@@ -161,16 +161,10 @@ impl Number {
     }
 }
 
-/// Writes out what DuckDB's types imply.
-pub fn follow_numbers(mut plan: LogicalPlan) -> Result<LogicalPlan> {
-    Follower::default().step(&mut plan)?;
-    Ok(plan)
-}
-
-/// The logical type that a table would need for each column.
-pub fn logical_types_of(mut plan: LogicalPlan) -> Result<Vec<Option<LogicalType>>> {
+/// Writes out what DuckDB's types imply. Returns the logical type of each column.
+pub fn follow_numbers(plan: &mut LogicalPlan) -> Result<Vec<Option<LogicalType>>> {
     let logical = |of: Number| if of == HUGEINT { Some(LogicalType::HugeInt) } else { of.stored_as_text() };
-    Ok(Follower::default().step(&mut plan)?.into_iter().map(logical).collect())
+    Ok(Follower::default().step(plan)?.into_iter().map(logical).collect())
 }
 
 #[derive(Default)]
@@ -422,6 +416,7 @@ impl Follower {
         Some(match (name, first) {
             _ if KEEP_THEIR_TYPE.contains(&name) && first != Untyped => first,
             ("labelled" | "untyped", _) => first,
+            ("cast_to_type" | "try_cast_to_type", _) if of.get(1) == Some(&HUGEINT) => HUGEINT,
             ("text_for_uuid", _) => StoredAsText(LogicalType::Uuid),
             ("nvl2", _) => *of[1..].iter().find(|it| it.stored_as_text().is_some())?,
             ("coalesce" | "greatest" | "least", _) => share(args.iter_mut().zip(of.iter().copied())),
@@ -522,7 +517,7 @@ fn write_fractions(expr: &mut Expr, of: &[Number]) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn label_of(value: &Expr) -> Option<&str> {
+pub fn label_of(value: &Expr) -> Option<&str> {
     let Some((Kernel::Labelled, [_, label])) = Kernel::called_by(value) else { return None };
     text_of(label)
 }

@@ -22,8 +22,24 @@ pub fn check(expr: &Expr, adapter: &Adapter) -> Result<()> {
     reason(expr, adapter).map_or(Ok(()), |reason| not_impl_err!("{reason}"))
 }
 
-/// EXCEPT and INTERSECT are joins, which would compare a text with a number as numbers, and give the left side's type.
 pub fn check_step(step: &LogicalPlan, adapter: &Adapter) -> Result<()> {
+    // The rows of a grouping are sorted once, for all the aggregates that need them so.
+    if let LogicalPlan::Aggregate(groups) = step {
+        let order = |call: &Expr| match call.clone().unalias() {
+            Expr::AggregateFunction(it) if ["string_agg", "nth_value"].contains(&it.func.name()) => {
+                it.params.order_by
+            }
+            _ => Vec::new(),
+        };
+        let orders = Vec::from_iter(groups.aggr_expr.iter().map(order));
+        let longest = orders.iter().max_by_key(|it| it.len());
+        if longest.is_some_and(|longest| !orders.iter().all(|it| longest.starts_with(it))) {
+            return not_impl_err!(
+                "these aggregates need their rows in different orders; compute each in a subquery"
+            );
+        }
+    }
+    // EXCEPT and INTERSECT are joins, which would compare a text with a number as numbers, and give the left side's type.
     let LogicalPlan::Join(join) = step else { return Ok(()) };
     let kind = |key: &Expr| {
         let of = adapter.type_of(key);
@@ -154,6 +170,12 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         {
             "the key of this RANGE cannot hold its offset; cast the key to a wider DECIMAL, or to a TIMESTAMP"
         }
+        Expr::WindowFunction(call)
+            if !call.params.window_frame.start_bound.is_unbounded()
+                && cannot_slide(call.fun.name(), call.params.distinct) =>
+        {
+            "this aggregate takes only a frame that starts at UNBOUNDED PRECEDING; join each row to those of its frame instead"
+        }
         Expr::WindowFunction(call) => match (call.fun.name(), call.params.args.as_slice()) {
             ("lag" | "lead", [_, offset, ..]) if may_be_null(offset) => "an offset cannot be NULL",
             ("lag" | "lead", [value, _, default])
@@ -227,6 +249,12 @@ pub fn worked_out(constant: &Expr) -> Option<ScalarValue> {
 /// An offset or a place, however it is computed.
 fn count_of(expr: &Expr) -> Option<i64> {
     constant(expr).or_else(|| worked_out(expr)?.cast_to(&DataType::Int64).ok()?.try_into().ok())
+}
+
+/// Whether DataFusion cannot take a row out of it again.
+fn cannot_slide(aggregate: &str, is_distinct: bool) -> bool {
+    ["any_value", "bit_and", "bit_or"].contains(&aggregate)
+        || is_distinct && ["sum", "var", "stddev"].iter().any(|family| aggregate.starts_with(family))
 }
 
 fn takes_pairs(aggregate: &str) -> bool {

@@ -9,7 +9,7 @@ use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Float64Type};
 use ballpark_error::{Error, Result};
 use ballpark_storage::LogicalType;
-use ballpark_timezone::{parse_instant, split_zone_name};
+use ballpark_timezone::{parse_instant_in_sql, split_zone_name};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -168,11 +168,10 @@ fn unsupported(text: &str, advice: &str) -> Error {
 
 fn in_utc(text: &str) -> Result<String> {
     let unreadable = || {
-        let advice =
-            "write one like 2024-02-29 13:05:00 Europe/Oslo, or give its offset if clocks skip or repeat it";
+        let advice = "write one like 2024-02-29 13:05:00 Europe/Oslo";
         Error::user("bad_value", format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
     };
-    Ok(parse_instant(text).ok_or_else(unreadable)?.naive_utc().to_string())
+    Ok(parse_instant_in_sql(text).ok_or_else(unreadable)?.naive_utc().to_string())
 }
 
 fn escaped(byte: u8) -> String {

@@ -114,7 +114,11 @@ impl Spread {
             let gap = self.gap(other);
             let share = other.count / (self.count + other.count);
             self.squares += other.squares + gap * gap * self.count * share;
-            self.mean += gap * share;
+            match self.origin.is_finite() && other.origin.is_finite() {
+                true => self.mean += gap * share,
+                // As in a sum, an infinity stays one, unless it meets the other or a NaN.
+                false => (self.origin, self.mean) = (self.origin + other.origin, 0.0),
+            }
             self.count += other.count;
         }
     }

@@ -100,9 +100,7 @@ impl Adapter {
             }
             ("to_char", [time, _]) => std::slice::from_mut(time),
             ("date_part" | "date_bin", [_, times @ ..]) => times,
-            ("cast_to_type" | "try_cast_to_type", values) | ("nvl2", [_, values @ ..])
-                if values.iter().any(|value| self.type_of(value).is_temporal()) =>
-            {
+            ("nvl2", [_, values @ ..]) if values.iter().any(|value| self.type_of(value).is_temporal()) => {
                 values
             }
             _ => return Ok(()),

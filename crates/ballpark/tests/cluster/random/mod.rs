@@ -10,6 +10,7 @@
 
 mod changing;
 mod composed;
+mod correlated;
 mod data;
 mod expression;
 mod nested;
@@ -35,6 +36,7 @@ const WORLDS_AT_ONCE: usize = 4;
 const FLAT_QUERIES: usize = 200;
 const NESTED_QUERIES: usize = 60;
 const COMPOSED_QUERIES: usize = 150;
+const CORRELATED_QUERIES: usize = 300;
 const QUERIES_BETWEEN_CHANGES: usize = 25;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
@@ -128,6 +130,11 @@ fn composed_queries_of_changing_tables_equal_duckdb() -> Result<()> {
     explore_all("0..1", explore_changing).map(drop)
 }
 
+#[test]
+fn correlated_subqueries_equal_duckdb() -> Result<()> {
+    explore_all("0..2", explore_correlated).map(drop)
+}
+
 fn explore_all(usual_worlds: &str, explore: fn(u64, &mut Tally) -> Result<()>) -> Result<Tally> {
     let worlds = env::var("WORLDS").unwrap_or(usual_worlds.into());
     let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
@@ -207,6 +214,16 @@ fn explore_changing(seed: u64, tally: &mut Tally) -> Result<()> {
         ask(&harness, &dice, &composed::draw(&dice), true, tally)?;
     }
     Ok(())
+}
+
+fn explore_correlated(seed: u64, tally: &mut Tally) -> Result<()> {
+    let (dice, harness) = (Dice::new(seed, Theme::Anything), start(2, 2)?);
+    data::load(&harness, &dice, &data::SMALL_SIZES)?;
+    let queries = match env::var("SQL") {
+        Ok(sql) => Vec::from_iter(sql.split(';').map(String::from)),
+        Err(_) => Vec::from_iter((0..CORRELATED_QUERIES).map(|_| correlated::draw(&dice))),
+    };
+    queries.iter().try_for_each(|sql| ask(&harness, &dice, sql, false, tally))
 }
 
 fn start(workers: usize, partitions: usize) -> Result<Harness> {

@@ -89,12 +89,12 @@ SELECT SUM(id) FROM products NATURAL FULL JOIN orders;
 SELECT COUNT(*) FROM orders TABLESAMPLE BERNOULLI (10);
 
 -- error: correlated subquery
-SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id LIMIT 1 OFFSET 570);
-SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id + 100 HAVING COUNT(*) = 0);
-SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id HAVING COUNT(*) < 570) IS NULL;
 
 -- exact
+SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
+SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id + 100 HAVING COUNT(*) = 0);
+SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id HAVING COUNT(*) < 570) IS NULL;
 SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
 SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
 SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id < 0);

@@ -52,8 +52,9 @@ SELECT COUNT(*) FROM products p WHERE 0 IN (SELECT COUNT(*) FROM lines WHERE pro
 SELECT id FROM products p WHERE 0 IN (SELECT COALESCE(SUM(q.id), 0) FROM products q WHERE q.kind = p.kind);
 SELECT id FROM products p WHERE EXISTS (SELECT 1 FROM orders o JOIN payments m ON m.order_id = o.id AND o.customer = p.id HAVING SUM(amount) > 50000);
 SELECT id, (SELECT COUNT(*) FROM products q WHERE q.id = u.v) FROM (SELECT id::BIGINT AS id, 1 AS v FROM products UNION ALL SELECT id, cost FROM products) u;
--- error: correlated subquery
+-- exact
 SELECT id FROM products p WHERE EXISTS (SELECT 1 FROM orders o WHERE o.customer = p.id HAVING SUM(fee) IS NULL);
+-- error: correlated subquery
 SELECT id FROM products p WHERE 3 IN (SELECT RANK() OVER (ORDER BY fee) FROM orders o WHERE o.customer = p.id);
 SELECT id FROM products p WHERE EXISTS (SELECT SUM(fee) FROM orders o WHERE o.customer = p.id GROUP BY ROLLUP (mode));
 SELECT id FROM products p WHERE EXISTS (SELECT 1 FROM orders o LEFT JOIN (SELECT * FROM payments WHERE method = p.id) m ON m.order_id = o.id);

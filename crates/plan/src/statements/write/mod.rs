@@ -7,11 +7,11 @@ mod alter;
 mod formulas;
 mod rows;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{FieldRef, Schema};
 use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View};
 use ballpark_error::{Error, Result};
-use ballpark_sql::{Typed, logical_types, parse, views};
-use ballpark_storage::{stored_field, stored_schema};
+use ballpark_sql::{Typed, parse, views};
+use ballpark_storage::{LogicalType, stored_field, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
@@ -74,17 +74,9 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
             Err(error)
         };
     }
-    let prepared = || parse::prepared(ast::Statement::Query(query.clone()));
-    let rows = exactly(prepared()?, snapshot)?;
-    let mut fields = rows.schema.fields().to_vec();
-    if fields.iter().any(|field| matches!(field.data_type(), DataType::Decimal128(_, 0) | DataType::Utf8View))
-        && let ast::Statement::Query(query) = prepared()?
-    {
-        for (field, logical) in fields.iter_mut().zip(logical_types(query, snapshot)?) {
-            *field = stored_field(field.name(), field.data_type().clone(), logical).into();
-        }
-    }
-    let schema = stored_schema(&Schema::new(fields))?;
+    let rows = exactly(parse::prepared(ast::Statement::Query(query.clone()))?, snapshot)?;
+    let stored = |it: &FieldRef| stored_field(it.name(), it.data_type().clone(), LogicalType::marked(it));
+    let schema = stored_schema(&Schema::new(Vec::from_iter(rows.schema.fields().iter().map(stored))))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     let closing = closing_copy(&name, query, snapshot)?;
     Ok(Write::Append {

@@ -236,8 +236,8 @@ fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
 fn guard_for(column: &Field) -> Option<ScalarUDF> {
     match (LogicalType::of(column), column.data_type()) {
         (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
+        (_, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
-        (None, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
         (None, DataType::Float32) => Some(Lossless::Float.into()),
         (None, other) => Lossless::to(other).map(Into::into),
     }

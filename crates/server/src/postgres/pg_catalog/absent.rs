@@ -3,8 +3,12 @@
 //! Clients ask about these in PostgreSQL's most elaborate SQL, but it need not be understood. A query that needs a
 //! row of one is empty, and an outer join to one gives only NULLs.
 
+use std::ops::ControlFlow;
+
+use ballpark_sql::library::LIBRARY;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Join, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, Value,
+    Expr, GroupByExpr, Join, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, Value, VisitMut,
+    VisitorMut,
 };
 
 use super::{has_view, plain_name};
@@ -20,26 +24,71 @@ pub fn is_empty(query: &Query, known: &[String]) -> bool {
     has_no_rows(&query.body, &known)
 }
 
-/// Makes zeros of the counts of a SELECT that only counts such rows.
-pub fn count_nothing(select: &mut Select) {
-    if only_counts(select) && reads_nothing(select, &[]) {
-        (select.from, select.selection) = (Vec::new(), None);
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(count) | SelectItem::ExprWithAlias { expr: count, .. } = item {
-                *count = Expr::value(Value::Number("0".into(), false));
-            }
+/// An aggregate with no GROUP BY has a row even if it reads none. This writes the values for no rows in its place, and says
+/// whether it was such a one.
+pub fn total_nothing(select: &mut Select) -> bool {
+    let total = reads_nothing(select, &[]).then(|| over_no_rows(select)).flatten();
+    total.map(|total| *select = total).is_some()
+}
+
+/// The value of a subquery that is such a total, and has no other clause.
+pub fn value_of_total(query: &mut Query) -> Option<Expr> {
+    let SetExpr::Select(select) = &mut *query.body else { return None };
+    match (
+        query.limit_clause.is_none() && select.having.is_none() && total_nothing(select),
+        &select.projection[..],
+    ) {
+        (true, [SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }]) => {
+            Some(Expr::Nested(expr.clone().into()))
         }
+        _ => None,
     }
 }
 
-fn only_counts(select: &Select) -> bool {
-    let is_count = |item: &SelectItem| {
-        matches!(item, SelectItem::UnnamedExpr(Expr::Function(call)) | SelectItem::ExprWithAlias { expr: Expr::Function(call), .. }
-            if plain_name(&call.name) == "count" && call.over.is_none())
-    };
-    select.projection.iter().all(is_count)
-        && select.having.is_none()
-        && matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+/// `None` unless it is a total.
+fn over_no_rows(select: &Select) -> Option<Select> {
+    if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty()) {
+        return None;
+    }
+    let mut total =
+        Select { from: Vec::new(), selection: select.having.clone(), having: None, ..select.clone() };
+    let mut aggregates = Aggregates::default();
+    _ = total.visit(&mut aggregates);
+    aggregates.are_there.then_some(total)
+}
+
+/// Replaces a SELECT's own aggregates by their values for no rows.
+#[derive(Default)]
+struct Aggregates {
+    subqueries: usize,
+    are_there: bool,
+}
+
+impl VisitorMut for Aggregates {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Function(call) = expr
+            && let name = plain_name(&call.name)
+            && (name.ends_with("_agg") || name == "every" || LIBRARY.is_aggregate(&name))
+            && call.over.is_none()
+            && self.subqueries == 0
+        {
+            *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
+            self.are_there = true;
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 fn reads_nothing(select: &Select, known: &[String]) -> bool {
@@ -53,7 +102,7 @@ fn reads_nothing(select: &Select, known: &[String]) -> bool {
 
 fn has_no_rows(body: &SetExpr, known: &[String]) -> bool {
     match body {
-        SetExpr::Select(select) => reads_nothing(select, known) && !only_counts(select),
+        SetExpr::Select(select) => reads_nothing(select, known) && over_no_rows(select).is_none(),
         SetExpr::SetOperation { left, right, .. } => has_no_rows(left, known) && has_no_rows(right, known),
         SetExpr::Query(query) => is_empty(query, known),
         _ => false,

@@ -373,7 +373,7 @@ impl VisitorMut for MakePlain<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        absent::count_nothing(select);
+        absent::total_nothing(select);
         if let Some(removed) = self.removed.last_mut() {
             *removed = absent::remove_outer_joins(select);
         }
@@ -393,6 +393,11 @@ impl VisitorMut for MakePlain<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         match expr {
             Expr::Subquery(query) if absent::is_empty(query, &[]) => *expr = Expr::value(Value::Null),
+            Expr::Subquery(query) => {
+                if let Some(value) = absent::value_of_total(query) {
+                    *expr = value;
+                }
+            }
             Expr::Exists { subquery, negated } if absent::is_empty(subquery, &[]) => {
                 *expr = Expr::value(Value::Boolean(*negated));
             }

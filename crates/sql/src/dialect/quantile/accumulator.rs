@@ -17,6 +17,7 @@ use itertools::Itertools;
 
 use super::Quantile;
 use super::multiset::{Key, Multiset};
+use super::ranked::Ranked;
 use crate::dialect::collect::{Collector, EachGroup, OneGroup, for_each_valid};
 
 /// What is to be computed of values that are kept as `K`.
@@ -42,8 +43,8 @@ fn needs_128_bits(args: &AccumulatorArgs) -> bool {
 
 pub fn for_one_group(kind: Quantile, args: &AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
     Ok(match needs_128_bits(args) {
-        true => Box::new(OneGroup::new(Percentiles::<i128>::new(kind, args)?)),
-        false => Box::new(OneGroup::new(Percentiles::<i64>::new(kind, args)?)),
+        true => Box::new(OneGroup::new(OverFrames(Percentiles::<i128>::new(kind, args)?))),
+        false => Box::new(OneGroup::new(OverFrames(Percentiles::<i64>::new(kind, args)?))),
     })
 }
 
@@ -96,13 +97,20 @@ impl<K: Key> Percentiles<K> {
     }
 
     /// One for each fraction, or none if there are no values.
-    fn neighbours(&self, values: &mut Multiset<K>) -> Vec<Neighbours> {
-        let rows = values.rows();
+    fn neighbours(&self, rows: u64, select: impl FnOnce(&[u64]) -> Vec<K>) -> Vec<Neighbours> {
         let places = self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.ranks(fraction, rows));
         let ranks = places.clone().flat_map(|(ranks, _)| ranks).sorted_unstable().dedup().collect_vec();
-        let selected = values.select(&ranks);
+        let selected = select(&ranks);
         let key = |rank: u64| selected[ranks.partition_point(|&it| it < rank)].into();
         places.map(|([low, high], weight)| (key(low), key(high), weight)).collect()
+    }
+
+    /// One for each group.
+    fn results(&self, found: &[Vec<Neighbours>]) -> Result<ArrayRef> {
+        let column = |at: usize| self.interpolate(found.iter().map(|group| group.get(at).copied()));
+        let DataType::Struct(fields) = &self.return_type else { return column(0) };
+        let columns = (0..fields.len()).map(column).collect::<Result<_>>()?;
+        Ok(Arc::new(StructArray::try_new(fields.clone(), columns, None)?))
     }
 
     fn interpolate(&self, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
@@ -110,7 +118,9 @@ impl<K: Key> Percentiles<K> {
             DataType::Decimal128(precision, _) => {
                 // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
                 let mix = |(low, high, weight): Neighbours| {
-                    let gap = (high - low) as f64;
+                    let Some(gap) = high.checked_sub(low).map(|it| it as f64) else {
+                        return (low as f64 * (1.0 - weight) + high as f64 * weight) as i128;
+                    };
                     if precision <= 18 && low != high {
                         gap.mul_add(weight, low as f64) as i128
                     } else {
@@ -128,7 +138,7 @@ impl<K: Key> Percentiles<K> {
             }
             _ => {
                 let mix = |(low, high, weight): Neighbours| {
-                    low as i64 + ((high - low) as f64 * weight).round() as i64
+                    (low + ((high - low) as f64 * weight).round() as i128) as i64
                 };
                 Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
             }
@@ -167,7 +177,6 @@ impl<K: Key> Percentiles<K> {
 
 impl<K: Key> Collector for Percentiles<K> {
     type Group = Multiset<K>;
-    const CAN_RETRACT: bool = true;
 
     fn update(
         &self,
@@ -177,10 +186,6 @@ impl<K: Key> Collector for Percentiles<K> {
         group_of: impl Fn(usize) -> usize,
     ) -> Result<()> {
         self.for_each_key(values, filter, |row, key| groups[group_of(row)].insert(key))
-    }
-
-    fn retract(&self, values: &ArrayRef, group: &mut Self::Group) -> Result<()> {
-        self.for_each_key(values, None, |_, key| group.remove(key))
     }
 
     fn encode(group: &Self::Group, bytes: &mut Vec<u8>) {
@@ -195,18 +200,81 @@ impl<K: Key> Collector for Percentiles<K> {
         let mut found = Vec::with_capacity(groups.len());
         for group in groups {
             ballpark_memory::carry_on()?;
-            found.push(match self.is_distinct {
-                true => self.neighbours(&mut group.without_repeats()),
-                false => self.neighbours(group),
-            });
+            let values = if self.is_distinct { &mut group.without_repeats() } else { group };
+            found.push(self.neighbours(values.rows(), |ranks| values.select(ranks)));
         }
-        let column = |at: usize| self.interpolate(found.iter().map(|group| group.get(at).copied()));
-        let DataType::Struct(fields) = &self.return_type else { return column(0) };
-        let columns = (0..fields.len()).map(column).collect::<Result<_>>()?;
-        Ok(Arc::new(StructArray::try_new(fields.clone(), columns, None)?))
+        self.results(&found)
     }
 
     fn allocated_bytes(group: &Self::Group) -> usize {
         group.allocated_bytes()
+    }
+}
+
+/// For one group, which may be a window's frame. That is asked again after each row, and so is kept in order from then on.
+#[derive(Clone, Debug)]
+struct OverFrames<K>(Percentiles<K>);
+
+#[derive(Debug, Default)]
+struct Frame<K> {
+    /// Those that have not been ranked yet.
+    added: Multiset<K>,
+    /// `None` until it has been asked, or a row has left it.
+    ranked: Option<Ranked<K>>,
+}
+
+impl<K: Key> OverFrames<K> {
+    fn ranked<'a>(&self, frame: &'a mut Frame<K>) -> Result<&'a mut Ranked<K>> {
+        let ranked = frame.ranked.get_or_insert_with(|| Ranked::new(self.0.is_distinct));
+        for (value, count) in std::mem::take(&mut frame.added).into_counts() {
+            ballpark_memory::carry_on()?;
+            ranked.insert(value, count);
+        }
+        Ok(ranked)
+    }
+}
+
+impl<K: Key> Collector for OverFrames<K> {
+    type Group = Frame<K>;
+    const CAN_RETRACT: bool = true;
+
+    fn update(
+        &self,
+        values: &ArrayRef,
+        filter: Option<&BooleanArray>,
+        frames: &mut [Frame<K>],
+        _: impl Fn(usize) -> usize,
+    ) -> Result<()> {
+        self.0.for_each_key(values, filter, |_, key| frames[0].added.insert(key))
+    }
+
+    fn retract(&self, values: &ArrayRef, frame: &mut Frame<K>) -> Result<()> {
+        let ranked = self.ranked(frame)?;
+        self.0.for_each_key(values, None, |_, key| ranked.remove(key))
+    }
+
+    /// A frame is never sent, and any other group is sent before it is asked.
+    fn encode(frame: &Frame<K>, bytes: &mut Vec<u8>) {
+        frame.added.encode(bytes);
+    }
+
+    fn merge(&self, encoded: &[u8], frame: &mut Frame<K>) {
+        frame.added.merge(encoded);
+    }
+
+    fn evaluate(&self, frames: &mut [Frame<K>]) -> Result<ArrayRef> {
+        let frame = &mut frames[0];
+        if frame.ranked.is_none() {
+            frame.ranked = Some(Ranked::new(self.0.is_distinct));
+            return self.0.evaluate(std::slice::from_mut(&mut frame.added));
+        }
+        let ranked = self.ranked(frame)?;
+        let found =
+            self.0.neighbours(ranked.rows, |ranks| ranks.iter().map(|&it| ranked.select(it)).collect());
+        self.0.results(&[found])
+    }
+
+    fn allocated_bytes(frame: &Frame<K>) -> usize {
+        frame.added.allocated_bytes() + frame.ranked.as_ref().map_or(0, Ranked::allocated_bytes)
     }
 }

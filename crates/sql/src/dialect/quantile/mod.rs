@@ -2,6 +2,7 @@
 
 mod accumulator;
 mod multiset;
+mod ranked;
 
 use std::sync::LazyLock;
 

@@ -55,9 +55,9 @@ impl<K: Key> Multiset<K> {
         }
     }
 
-    pub fn remove(&mut self, value: K) {
-        self.count_listed();
-        self.counted.entry(value).and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
+    /// Each value with a count. One may come several times.
+    pub fn into_counts(self) -> impl Iterator<Item = (K, u64)> {
+        self.listed.into_iter().map(|value| (value, 1)).chain(self.counted)
     }
 
     #[cold]

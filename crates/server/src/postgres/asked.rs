@@ -1,0 +1,54 @@
+//! The type in which a client is asked for a parameter, if it has stated none.
+
+use arrow::datatypes::DataType;
+use ballpark_error::Result;
+use ballpark_sql::{ParameterType, TimeKind};
+use pgwire::api::Type;
+
+use super::lists;
+use super::values::{literal, pg_type, read_numeric};
+
+pub struct Asked {
+    pub oid: u32,
+    /// That of the parameter's place. A driver that is asked for an integer cuts 1.5 down to one, so it is asked for a numeric.
+    own: u32,
+}
+
+impl Asked {
+    /// JDBC may state this type when it sends the statement again. So if the client `sees_instants`, it is asked for a
+    /// timestamp only where an offset is to be dropped.
+    pub fn of(inferred: Option<&ParameterType>, is_list: bool, sees_instants: bool) -> Self {
+        let Some(inferred) = inferred else { return Self { oid: Type::TEXT.oid(), own: Type::TEXT.oid() } };
+        let own = match &inferred.data_type {
+            _ if sees_instants && inferred.is_beside_timestamp() => {
+                type_for_offset(inferred).unwrap_or(Type::TEXT)
+            }
+            DataType::Interval(_) => Type::INTERVAL,
+            other => pg_type(other).0,
+        };
+        let may_have_fraction = inferred.data_type.is_integer() && !inferred.is_demanded;
+        let asked = if may_have_fraction { &Type::NUMERIC } else { &own };
+        Self { oid: if is_list { lists::array_of(asked) } else { asked.oid() }, own: own.oid() }
+    }
+
+    /// Of a value in the binary format.
+    pub fn literal(&self, value: &[u8]) -> Result<String> {
+        let number = (self.oid != self.own).then(|| read_numeric(value)).flatten();
+        match number.and_then(|it| it.parse::<i64>().ok()) {
+            Some(whole) => Ok(whole.to_string()),
+            None => literal(Some(value), self.oid, true),
+        }
+    }
+}
+
+/// Whether a parameter's text is like those of JDBC's `setTimestamp`, which sends no type.
+pub fn has_offset(value: &[u8]) -> bool {
+    value.first().is_some_and(u8::is_ascii_digit)
+        && str::from_utf8(value).is_ok_and(ballpark_sql::dialect::has_zone)
+}
+
+/// The type of such a parameter. As in PostgreSQL, its offset counts beside an instant and is dropped beside a local time.
+pub fn type_for_offset(inferred: &ParameterType) -> Option<Type> {
+    let kind = inferred.time_kind.filter(|_| inferred.is_beside_timestamp())?;
+    Some(if kind == TimeKind::Local { Type::TIMESTAMP } else { Type::TIMESTAMPTZ })
+}

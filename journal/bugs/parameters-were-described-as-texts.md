@@ -1,0 +1,18 @@
+# Sound requests of drivers were refused, or misread
+
+**Found by.** Model testers of the clients (CA27 to CA31, CA35, CA44, CB02, CB03, CB15). W70 was known.
+
+| How it showed | Fix |
+|---|---|
+| Every parameter with no stated type was described as a text, so asyncpg could pass no number (CA30). | The statement is planned with its parameters in place, and each takes its neighbour's type (`sql/parameters.rs`). A change is put as a query that compares each value with its column. Beside an integer a `numeric` is asked for, since drivers would cut 1.5 down. |
+| A format, a unit, a frame's offset or an interval's count was refused in the parentheses and casts of a parameter, and so were `ANY($1::INT[])` and an empty list outside a filter (CA44, W70). | They are bared before planning (`sql/literals.rs`). |
+| JDBC's fifth run of a statement failed, since it was described with NULL for each value (CB02). | It is described with the values of the Bind that follows. |
+| Its later runs had decimals of another scale than it was told (CB03). | With parameters, no scale is told. |
+| A decimal's sign and point counted as digits, so its neighbour was rounded (CB15). | They do not. |
+| `CLOSE ALL` closed nothing (CA27). `SHOW` knew neither an admin's time limit nor `application_name` (CA28, CA29). | It closes all, and both are shown. |
+| An aggregate of an empty catalog had no row, unless it was a bare count (CA35). | Each aggregate is replaced by its value for no rows. |
+| `ballpark.ibis` could create no table (CA31). | Its dialect has PostgreSQL's types. |
+
+**Tests.** `tests/defects/test_result_types.py`, and `test_a_parameter_may_stand_*` in `test_remnants.py`. asyncpg itself is not installed for the tests, which send its messages through libpq.
+
+**Cost.** One more planning, with no optimiser, when a statement with untyped parameters is described, and at each `setTimestamp` of JDBC outside UTC.

@@ -1,0 +1,42 @@
+-- Subqueries that become joins, with NULLs and rows that have no partner. ../test_sql_cases.py describes the format.
+
+--: case a_correlated_subquery_is_right_for_rows_with_no_partner
+--: load orders
+SELECT range AS id, CASE WHEN range % 3 <> 0 THEN 'open' END AS status, 15 AS total FROM range(40);
+--: load payments
+SELECT o.range AS order_id, 10 AS amount FROM range(10) o JOIN range(3) p ON p.range < o.range % 4;
+--: same with and without estimates
+-- An outer column equals itself only if it is not NULL.
+SELECT COUNT(*) FROM orders o WHERE EXISTS (SELECT 1 FROM payments WHERE order_id = o.id AND status = o.status);
+SELECT COUNT(*) FROM orders o WHERE NOT EXISTS (SELECT 1 FROM payments WHERE order_id = o.id AND o.status = COALESCE(NULL, o.status));
+SELECT COUNT(*) FROM orders o WHERE id IN (SELECT order_id FROM payments WHERE status || amount = o.status || amount);
+SELECT COUNT(*) FROM orders o WHERE 0 < (SELECT COUNT(*) FROM payments WHERE order_id = o.id AND status = o.status);
+SELECT COUNT(*) FROM orders o WHERE 0 < (SELECT COUNT(*) FROM payments WHERE order_id = o.id AND status BETWEEN o.status AND o.status);
+-- A constant decides the value.
+SELECT id, (SELECT COALESCE(5, SUM(amount)) FROM payments WHERE order_id = o.id) FROM orders o;
+SELECT id, (SELECT COUNT(*) > 0 OR 1 = 1 FROM payments WHERE order_id = o.id) FROM orders o;
+SELECT COUNT(*) FROM orders o WHERE 0 = (SELECT CASE WHEN 'net' = 'gross' THEN SUM(amount) ELSE 0 END FROM payments WHERE order_id = o.id);
+-- A HAVING drops the row, or keeps it, whether or not anything matches.
+SELECT id, (SELECT COALESCE(SUM(amount), 0) FROM payments WHERE order_id = o.id HAVING SUM(amount) > o.total) FROM orders o;
+SELECT id, (SELECT COUNT(*) + o.total FROM payments WHERE order_id = o.id HAVING COUNT(*) < 2) FROM orders o;
+SELECT COUNT(*) FROM orders o WHERE EXISTS (SELECT 1 FROM (SELECT COALESCE(SUM(amount), 0) AS paid FROM payments WHERE order_id = o.id) WHERE paid < 15);
+SELECT COUNT(*) FROM orders o WHERE NOT EXISTS (SELECT 1 FROM payments WHERE order_id = o.id HAVING COUNT(*) = 0);
+SELECT id FROM orders o WHERE 0 IN (SELECT paid FROM (SELECT COALESCE(SUM(amount), 0) AS paid FROM payments WHERE order_id = o.id) p WHERE paid < 15);
+SELECT id FROM orders o WHERE 10 NOT IN (SELECT SUM(amount) FROM payments WHERE order_id = o.id HAVING COUNT(*) < 3);
+-- Nothing is computed for a row that is not there.
+SELECT id, (SELECT (100 * COUNT(amount) / COUNT(*))::DECIMAL(5, 1) FROM payments WHERE order_id = o.id) FROM orders o WHERE id IN (1, 2, 3);
+SELECT SUM((SELECT (100 * COUNT(amount) / COUNT(*))::DECIMAL(5, 1) FROM payments WHERE order_id = o.id)) FROM orders o WHERE id IN (1, 2, 3);
+SELECT COUNT(*) FROM orders o WHERE id IN (1, 2, 3) AND 50 < (SELECT 100 * COUNT(amount) // COUNT(*) FROM payments WHERE order_id = o.id);
+SELECT id, (SELECT 100 // COUNT(*) FROM payments WHERE order_id = o.id HAVING COUNT(*) > 0) FROM orders o;
+-- What is sought is NULL, though no column is.
+SELECT COUNT(*) FROM (SELECT COALESCE(status, '') AS status FROM orders) WHERE NULLIF(status, '') NOT IN (SELECT * FROM (VALUES ('void'), ('lost')) closed(state));
+SELECT COUNT(*) FROM (SELECT COALESCE(status, '7') AS status FROM orders) WHERE NOT TRY_CAST(status AS INT) IN (SELECT COUNT(*) FROM payments GROUP BY order_id);
+--: same or refused
+SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM (SELECT order_id FROM payments WHERE order_id = o.id LIMIT 2) GROUP BY order_id HAVING COUNT(*) = 2);
+SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM (SELECT amount FROM payments WHERE order_id = o.id LIMIT 2) HAVING SUM(amount) = 20);
+
+--: case a_having_guards_the_cast_above_it
+--: load tags
+SELECT range % 3 AS kind, CASE WHEN range % 3 = 0 THEN range::VARCHAR ELSE 'n/a' END AS code FROM range(30);
+--: same with and without estimates
+SELECT COUNT(*) FROM (SELECT code FROM tags GROUP BY code HAVING MAX(kind) = 0) WHERE code::INTEGER > 10;

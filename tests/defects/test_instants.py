@@ -1,0 +1,94 @@
+"""JDBC outside UTC reads and writes an instant as that instant, and a local time as that time."""
+
+import subprocess
+
+import pytest
+
+#: Each statement runs often enough for the driver to prepare it, with noon in UTC for each parameter.
+RUN_EACH = """
+public class Run {
+    public static void main(String[] words) throws Exception {
+        var connection = java.sql.DriverManager.getConnection(words[0], "any", words[1]);
+        var noon = java.sql.Timestamp.from(java.time.Instant.parse("2026-01-01T12:00:00Z"));
+        for (int at = 2; at < words.length; at++) {
+            var outcomes = new java.util.TreeSet<String>();
+            try (var statement = connection.prepareStatement(words[at])) {
+                for (int n = 1; n < words[at].split("[?]", -1).length; n++) statement.setTimestamp(n, noon);
+                for (int run = 0; run < 7; run++) {
+                    var rows = statement.execute() ? statement.getResultSet() : null;
+                    outcomes.add(rows != null && rows.next() ? rows.getTimestamp(1).toInstant().toString() : "none");
+                }
+            } catch (java.sql.SQLException error) {
+                outcomes.add(error.getMessage().lines().findFirst().get());
+            }
+            System.out.println(String.join(" ", outcomes));
+        }
+    }
+}"""
+AT_NOON, NOON_IN_TOKYO = "2026-01-01T12:00:00Z", "2026-01-01T03:00:00Z"
+
+
+def in_tokyo(cluster, *statements):
+    (program := cluster.folder / "Run.java").write_text(RUN_EACH)
+    java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
+    url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
+    return subprocess.check_output([*java, url, cluster.token, *statements], text=True).splitlines()
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 1 --copies 1")
+    cluster.load("depots", "SELECT range AS depot FROM range(4)")
+    return cluster
+
+
+def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries(cluster, tmp_path):
+    zoned, plain = "TIMESTAMPTZ '2026-01-01 14:00:00+02'", "TIMESTAMP '2026-01-01 12:00:00'"
+    cluster.sql("CREATE TABLE declared (id INTEGER, t TIMESTAMP WITH TIME ZONE, wall TIMESTAMP)")
+    cluster.sql(f"INSERT INTO declared VALUES (1, {zoned}, {plain})")
+    cluster.sql("ALTER TABLE declared ADD COLUMN added TIMESTAMPTZ")
+    cluster.sql("UPDATE declared SET added = t")
+    cluster.sql("CREATE TABLE copied AS SELECT * FROM declared")
+    cluster.sql(f"CREATE VIEW viewed AS SELECT {plain} AS wall, {zoned} AS t")
+    tables = ["declared", "copied", "viewed", f"(VALUES ({zoned})) v(t)"]
+    instants = [
+        *(f"SELECT * FROM {table}" for table in tables),
+        "SELECT added AS t FROM declared",
+        "SELECT wall AT TIME ZONE 'UTC' AS t FROM declared",
+        "SELECT t FROM (SELECT t, COUNT(*) AS n FROM declared GROUP BY t) d WHERE n_low > 0",
+        f"WITH s AS (SELECT {zoned} AS t) SELECT * FROM depots, (SELECT DISTINCT t FROM s) x ORDER BY depot LIMIT 1",
+        f"SELECT CASE WHEN depot >= 0 THEN {zoned} END AS t FROM depots",
+        f"SELECT wall AS t FROM declared UNION SELECT {zoned}",
+        "SELECT date_trunc('hour', t) AS t, COUNT(*) FROM declared GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT id, MAX(t + INTERVAL 0 DAY) AS t FROM declared JOIN depots ON id = depot GROUP BY id",
+        "SELECT (SELECT MIN(t) FROM viewed) AS t",
+        "SELECT COALESCE(FIRST_VALUE(t) OVER (ORDER BY id), t) AS t FROM declared",
+        "SELECT to_timestamp(1767268800) AS t",
+    ]
+    local_times = [
+        *(f"SELECT wall AS t FROM {table}" for table in tables[:3]),
+        "SELECT t AT TIME ZONE 'UTC' AS t FROM declared",
+        "SELECT t::TIMESTAMP AS t FROM declared",
+        "SELECT t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/London' AS t FROM declared",
+        "SELECT CASE WHEN t < now() THEN wall END + (t - t) AS t FROM declared",
+        "SELECT MAX(wall) FILTER (WHERE t < now()) AS t FROM declared",
+    ]
+    wanted = dict.fromkeys(instants, AT_NOON) | dict.fromkeys(local_times, NOON_IN_TOKYO)
+    read = in_tokyo(cluster, *(f"SELECT t FROM ({sql}) AS answer" for sql in wanted))
+    assert dict(zip(wanted, read, strict=True)) == wanted
+
+
+def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_not_beside_a_local_time(cluster):
+    cluster.sql("CREATE TABLE stops (t TIMESTAMPTZ, wall TIMESTAMP)")
+    outcomes = in_tokyo(
+        cluster,
+        "INSERT INTO stops VALUES (?, ?)",
+        "UPDATE stops SET t = ?, wall = ? WHERE t = ?",
+        "DELETE FROM stops WHERE t <> ? OR wall <> ?",
+        "SELECT t FROM stops WHERE t = ? AND wall = ?",
+        "SELECT wall FROM (SELECT * FROM stops) s WHERE t BETWEEN ? AND ? AND date_trunc('hour', wall) IN (?, ?)",
+        "SELECT t FROM stops WHERE (wall - INTERVAL 9 HOUR) AT TIME ZONE 'UTC' = ?",
+    )
+    assert outcomes == ["none"] * 3 + [AT_NOON] * 3
+    rows = cluster.sql("SELECT EXTRACT(hour FROM t), EXTRACT(hour FROM wall), COUNT(*) FROM stops GROUP BY ALL")
+    assert rows == [[12, 21, 7]]
