@@ -7,7 +7,8 @@
 //! priority would not do: a job cannot be interrupted, and on a slow machine one lasts for seconds.
 //!
 //! Where several workers share each core, their tenths would add up to most of it. Their background threads
-//! then get only idle time, and [`crate::scatter`] sees to it that no query starves.
+//! then get only idle time, and [`crate::scatter`] sees to it that no query starves. Such a thread may be kept off
+//! the cores for seconds while it has its lane's lock, so the network's threads never sleep on that lock for long.
 //!
 //! A job is meant to be short, but one of a join on no key can take minutes. Once it has run for long, it no longer
 //! stands in the way of users who have no such job, who get threads beside it.
@@ -26,7 +27,7 @@ use ballpark_storage::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::fairness::{FairQueue, Share};
@@ -42,6 +43,9 @@ const MOST_LONG_JOBS: usize = 4;
 /// So many more may, for a user who has no job running. It is more than the analysts that Ballpark is built for.
 const MOST_FIRST_JOBS: usize = 256;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
+/// A thread that has a lane's lock for longer than this has lost its core.
+const LONGEST_HOLD: Duration = Duration::from_micros(200);
+const LOCK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
 /// Sorts in the order in which one user's work is served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -173,21 +177,32 @@ impl Pool {
     ) -> Result<T> {
         let ((done, mut result), (job, _waiting)) = (oneshot::channel(), while_awaited(job));
         let share = if priority.share() == user { user } else { user.unloaded() };
-        let place = self.enqueue(share, priority, Box::new(move || drop(done.send(without_panic(job)))))?;
+        let job = move || {
+            if !done.is_closed() {
+                _ = done.send(without_panic(job));
+            }
+        };
+        let place = self.enqueue(share, priority, Box::new(job)).await?;
         loop {
             if let Ok(result) = timeout(LONG_JOB / 4, &mut result).await {
                 return result.map_err(Error::bug)?;
             }
-            let mut queue = place.lane.queue.lock();
-            if queue.jobs.users().any(|user| place.lane.has_place_for(user, &queue)) {
+            if let Some(mut queue) = place.lane.queue.try_lock()
+                && queue.jobs.users().any(|user| place.lane.has_place_for(user, &queue))
+            {
                 _ = place.lane.rouse(&mut queue);
             }
         }
     }
 
-    fn enqueue(&self, share: Share, priority: Priority, job: Job) -> Result<Place<'_>> {
+    async fn enqueue(&self, share: Share, priority: Priority, job: Job) -> Result<Place<'_>> {
         let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
-        let mut queue = lane.queue.lock();
+        let mut queue = loop {
+            if let Some(queue) = lane.lock_unless_stuck() {
+                break queue;
+            }
+            sleep(LOCK_AGAIN_AFTER).await;
+        };
         if queue.jobs.len() >= MAX_QUEUED {
             return Err(Error::transient("overloaded", "this node has too many tasks waiting"));
         }
@@ -210,7 +225,7 @@ pub fn while_awaited<T>(job: impl FnOnce() -> T) -> (impl FnOnce() -> T, DropGua
     (move || ballpark_memory::overseen(stop, job), guard)
 }
 
-/// A job's place in the queue, given up when dropped.
+/// A job's place in the queue, given up when dropped. If the lane is stuck just then, the job is skipped in its turn.
 struct Place<'a> {
     lane: &'a Arc<Lane>,
     share: Share,
@@ -219,12 +234,17 @@ struct Place<'a> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let job = self.lane.queue.lock().jobs.remove(self.share, self.ticket);
+        let job = self.lane.lock_unless_stuck().map(|mut queue| queue.jobs.remove(self.share, self.ticket));
         drop(job);
     }
 }
 
 impl Lane {
+    /// For threads that are not the lane's own.
+    fn lock_unless_stuck(&self) -> Option<MutexGuard<'_, Queue>> {
+        if self.give_way.is_some() { self.queue.try_lock_for(LONGEST_HOLD) } else { Some(self.queue.lock()) }
+    }
+
     /// How many jobs may have begun.
     fn places(&self, queue: &Queue) -> usize {
         let most = if self.give_way.is_some() { MOST_WAITING_IN_BACKGROUND } else { MOST_WAITING_FOR_DISK };
@@ -350,6 +370,30 @@ mod tests {
         drop(release);
         join_all(jobs).await;
         assert_eq!(*order.lock(), [1, 3, 4]);
+    }
+
+    #[tokio::test]
+    async fn a_background_thread_that_keeps_its_lock_holds_up_no_network_thread() {
+        let pool = Pool::new(1);
+        let (release, held) = mpsc::channel::<()>();
+        let mut blocker = pool.run(Priority::Background, move || Ok(held.recv())).boxed();
+        let (ran, runs) = mpsc::channel();
+        let mut cancelled = pool.run(Priority::Background, move || Ok(ran.send(()))).boxed();
+        while pool.background.queue.lock().running.is_empty() {
+            assert!(timeout(LOCK_AGAIN_AFTER, &mut blocker).await.is_err());
+        }
+        while pool.background.queue.lock().jobs.is_empty() {
+            assert!(timeout(LOCK_AGAIN_AFTER, &mut cancelled).await.is_err());
+        }
+
+        let mut later = pool.run(Priority::Background, || Ok(7)).boxed();
+        {
+            let _stuck = pool.background.queue.lock();
+            assert!((&mut later).now_or_never().is_none());
+            drop((cancelled, release));
+        }
+        assert_eq!(later.await.unwrap(), 7);
+        assert!(runs.recv().is_err());
     }
 
     #[test]
