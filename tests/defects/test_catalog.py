@@ -982,3 +982,34 @@ def test_a_coordinator_that_stops_waits_for_its_upkeep(up):
 def name_of(task):
     with contextlib.suppress(OSError):
         return (task / "comm").read_text().strip()
+
+
+def test_a_mirror_with_a_change_that_was_never_acknowledged_stops_a_rolled_back_cluster_until_it_is_trusted(up):
+    """That mirror could as well hold an acknowledged load: see journal/bugs/a-fork-by-an-unacknowledged-change.md."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    put_back = keep_catalog(cluster)
+    before = newest(mirror(cluster, "worker-0"))
+    for name in WORKERS[1:]:
+        cluster.pause(name)
+    with ThreadPoolExecutor() as pool:
+        unsafe = pool.submit(cluster.sql, "CREATE TABLE unsafe (id BIGINT)")
+        eventually(lambda: newest(mirror(cluster, "worker-0")) > before)
+        for name in ["coordinator-0", *WORKERS]:
+            cluster.kill(name)
+        assert unsafe.exception()
+    put_back()
+    for name in ["coordinator-0", *WORKERS[1:]]:
+        cluster.start(name)
+    eventually(lambda: listens(cluster) and count_or_none(cluster) == 1000)
+    cluster.load("t", ids(1000, 1005))
+
+    with contextlib.suppress(AssertionError):
+        cluster.start("worker-0")
+    eventually(lambda: "catalog_forked" in cluster.log("coordinator-0") or count_or_none(cluster) is None)
+    with pytest.raises(Refused, match="catalog_forked"):
+        count(cluster)
+    cluster.kill("coordinator-0")
+    change_node(cluster, "coordinator-0", flags=["--trust-catalog"])
+    cluster.manage("up")
+    assert count(cluster) == 1005
