@@ -8,10 +8,10 @@
 
 **Fix.** A backup gives the witnesses a moment to mirror its version, as a query does.
 
-**What is left.** If they are down or slow just then, it still happens. The backup would have to record which version they had, and that was not tried. Nothing is lost: give the job a new folder.
+If they are down or slow just then, the version may still be lost. So a backup also records the last version that they had, and only that must be in the next one's past.
 
-**Test.** `test_a_backup_follows_one_whose_version_*` in tests/defects/test_remnants.py shows what is left, and is expected to fail. No test shows the window that was closed.
+**Test.** `test_a_backup_follows_one_whose_version_*` in tests/defects/test_remnants.py.
 
 **Cost.** A backup can wait that moment.
 
-**Who tried to break it.** A tester who did not write it lost the catalog just after a change and a backup, once, and the folder took the next backup. With the workers dead it was still refused. A paused worker made a backup's listing take 0.5 s.
+**Who tried to break it.** A tester who did not write it lost the catalog just after a change and a backup, once, and the folder took the next backup. With the workers dead it was still refused, which led to the second part of the fix. A paused worker made a backup's listing take 0.5 s.

@@ -8,7 +8,7 @@
 
 **Fix.** The command waits for as long as the coordinator that it asked is alive.
 
-A coordinator that answers is not retired, since nobody would tell it of changes or ask for its history. One that is paused or cut off cannot be told from one that has stopped.
+A coordinator that answers is not retired, since nobody would tell it of changes or ask for its history. One that is paused or cut off cannot be told from one that has stopped, and [stops when it reads of it](retired-nodes-that-lingered.md).
 
 **Test.** `test_a_slow_retirement_*` and `test_a_coordinator_that_is_running_*` in tests/defects/test_remnants.py.
 

@@ -503,7 +503,6 @@ def test_a_coordinator_that_is_running_is_not_retired(up):
     expect(cluster.run("retire", "coordinator-0", check=False).returncode != 0, "it was retired")
 
 
-@pytest.mark.xfail(raises=StillOpen)
 def test_a_backup_follows_one_whose_version_the_catalog_lost_before_any_worker_had_it(up):
     cluster = up("--workers 2 --partitions 2")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS x")

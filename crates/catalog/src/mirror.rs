@@ -8,7 +8,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
@@ -103,7 +103,7 @@ impl Mirror {
     /// What follows version `after`.
     pub async fn excerpt(&self, after: u64) -> Result<Excerpt> {
         let mut place = self.open.lock().await;
-        if !self.dir.try_exists()? {
+        if !self.in_folder(|dir| Ok(dir.try_exists()?)).await? {
             return Ok(Excerpt::default());
         }
         let open = self.opened(place.take()).await?;
@@ -149,7 +149,7 @@ impl Mirror {
     /// `None` if there is no mirror.
     pub async fn reach(&self) -> Result<Option<Reach>> {
         let mut place = self.open.lock().await;
-        if !self.dir.try_exists()? {
+        if !self.in_folder(|dir| Ok(dir.try_exists()?)).await? {
             return Ok(place.take().map(|_| Reach::default()));
         }
         let open = self.opened(place.take()).await?;
@@ -170,7 +170,7 @@ impl Mirror {
     pub async fn discard(&self) -> Result<()> {
         let mut place = self.open.lock().await;
         *place = None;
-        self.remove()
+        self.remove().await
     }
 
     /// A damaged mirror is begun again. It must be taken neither for a fork nor for a copy.
@@ -181,15 +181,18 @@ impl Mirror {
         }
         match self.read_whole().await {
             Err(error) if error.code == "corrupt_catalog" => {
-                self.remove()?;
+                self.remove().await?;
                 self.read_whole().await
             }
             Err(error) if error.code == "format_mismatch" => {
-                let mut aside = self.dir.with_extension("other-format");
-                while aside.exists() {
-                    aside.as_mut_os_string().push("-later");
-                }
-                fs::rename(&self.dir, aside)?;
+                let put_aside = |dir: &Path| {
+                    let mut aside = dir.with_extension("other-format");
+                    while aside.exists() {
+                        aside.as_mut_os_string().push("-later");
+                    }
+                    Ok(fs::rename(dir, aside)?)
+                };
+                self.in_folder(put_aside).await?;
                 self.read_whole().await
             }
             read => read,
@@ -197,8 +200,8 @@ impl Mirror {
     }
 
     async fn read_whole(&self) -> Result<Open> {
-        let log = Embedded::open(&self.dir)?;
-        let lineage: Lineage = match fs::read(self.dir.join(LINEAGE_FILE)) {
+        let log = self.in_folder(Embedded::open).await?;
+        let lineage: Lineage = match self.in_folder(|dir| Ok(fs::read(dir.join(LINEAGE_FILE)))).await? {
             Err(error) if error.kind() == ErrorKind::NotFound => Lineage::default(),
             record => decode(&record?)?,
         };
@@ -216,8 +219,14 @@ impl Mirror {
         }
     }
 
-    fn remove(&self) -> Result<()> {
-        match fs::remove_dir_all(&self.dir) {
+    /// A disk that hangs must not take the network's threads with it.
+    async fn in_folder<T: Send + 'static>(&self, work: fn(&Path) -> Result<T>) -> Result<T> {
+        let dir = self.dir.clone();
+        tokio::task::spawn_blocking(move || work(&dir)).await.map_err(Error::bug)?
+    }
+
+    async fn remove(&self) -> Result<()> {
+        match self.in_folder(|dir| Ok(fs::remove_dir_all(dir))).await? {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }

@@ -20,7 +20,8 @@ use tokio_util::sync::CancellationToken;
 use crate::access::history::{self, History};
 use crate::clock::KeptClock;
 use crate::copies::Whereabouts;
-use crate::{access, exact, load, membership, projection, query, reachability, upkeep, witness};
+use crate::disk::Disk;
+use crate::{access, exact, health, load, membership, projection, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying. It is well within a lapse.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
@@ -58,6 +59,7 @@ pub struct Coordinator {
     pub address: String,
     /// For files that need not outlive the process, and the latest of the history of queries.
     pub dir: PathBuf,
+    pub(crate) disk: Arc<Disk>,
     pub catalog: Catalog,
     pub peers: Peers,
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
@@ -109,6 +111,7 @@ impl Coordinator {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
+            disk: Disk::new(name, dir),
             queries: query::Queries::new(&peers, *query_memory, *share_reads),
             peers,
             history: *history,
@@ -139,6 +142,7 @@ impl Coordinator {
         shutdown: CancellationToken,
     ) -> Result<()> {
         let mut router = Router::new();
+        router = health::routes(router, &self.disk);
         router = membership::routes(router, self);
         router = witness::coordinator_routes(router, self);
         router = load::coordinator_routes(router, self);
@@ -171,8 +175,9 @@ impl Coordinator {
         tokio::select! {
             () = self.stay_caught_up() => Ok(()),
             () = self.make_offers() => Ok(()),
+            () = self.catch_up_laggards() => Ok(()),
             () = self.clock.keep() => Ok(()),
-            () = self.follow_catalog() => Ok(()),
+            retired = self.follow_catalog() => Err(retired),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
             () = self.study_demand() => Ok(()),
@@ -202,12 +207,18 @@ impl Coordinator {
         ended.await.map_err(|_| Error::bug("upkeep panicked"))
     }
 
-    async fn follow_catalog(&self) {
+    /// Returns if this coordinator was retired while it was paused or cut off. The others would tell it of no change or cancel.
+    async fn follow_catalog(&self) -> Error {
         let mut was_reachable = true;
         loop {
             sleep(FOLLOW_EVERY).await;
             let latest = self.catalog.unconfirmed().await;
             match &latest {
+                Ok(snapshot) if !snapshot.coordinators.contains_key(&self.name) => {
+                    let message =
+                        format!("{} has been retired; if it is started again, it joins again", self.name);
+                    return Error::user("retired", message);
+                }
                 Err(error) if was_reachable => tracing::warn!(%error, "lost the catalog"),
                 Ok(snapshot) if !was_reachable => tracing::info!(snapshot.version, "the catalog is back"),
                 _ => {}

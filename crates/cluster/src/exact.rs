@@ -1,10 +1,11 @@
 //! What the exact-only path needs of a coordinator and of a worker.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 pub use ballpark_exact::{
     Asker, ExactLimits, Hosted, Lanes, Progress, Room, TOO_LARGE_TO_SPILL, execute_here, routes, run,
     trusted_rules,
@@ -16,6 +17,7 @@ use ballpark_transport::Peers;
 use bytes::Bytes;
 
 use crate::copies::Find;
+use crate::health::AskHealth;
 use crate::{Coordinator, Located, WorkerNode};
 
 #[async_trait]
@@ -42,6 +44,15 @@ impl Cluster for Coordinator {
 
     fn is_suspect(&self, address: &str) -> bool {
         self.queries.is_shunned(address)
+    }
+
+    async fn disk_fault_of(&self, worker: Option<&str>) -> Option<Error> {
+        match worker {
+            Some(address) => {
+                self.peers.call(address, &AskHealth { age: Duration::ZERO }).await.ok()?.disk_fault
+            }
+            None => self.disk.fault(Duration::ZERO).await,
+        }
     }
 
     async fn kept_by(&self, address: &str, segments: Vec<SegmentId>) -> Result<Vec<SegmentId>> {

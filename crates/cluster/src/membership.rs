@@ -109,7 +109,8 @@ impl Coordinator {
         } else {
             Change::Retire { worker: node.into() }
         };
-        self.define(change).await
+        self.define(change).await?;
+        self.replace_retiring_witnesses().await
     }
 
     /// Raises the number of partitions. Loads and queries use it at once, and compaction splits the older segments.

@@ -14,7 +14,8 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{clock, copies, correct, exact, load, membership, projection, query, task, witness};
+use crate::disk::Disk;
+use crate::{clock, copies, correct, exact, health, load, membership, projection, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -43,6 +44,7 @@ pub struct WorkerNode {
     pub(crate) dir: PathBuf,
     /// The one that its disk belongs to. A new disk has none until it has joined.
     pub(crate) cluster: OnceLock<u128>,
+    pub(crate) disk: Arc<Disk>,
     pub(crate) store: Store,
     pub(crate) cache: Cache,
     pub(crate) mirror: Mirror,
@@ -73,6 +75,7 @@ impl WorkerNode {
         let peers = Peers::new(credentials);
         let pool = if is_crowded { Pool::crowded(threads) } else { Pool::new(threads) };
         Ok(Arc::new(Self {
+            disk: Disk::new(&name, &dir),
             store: Store::open(&dir)?,
             cluster: membership::remembered_cluster(&dir)?.map(OnceLock::from).unwrap_or_default(),
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
@@ -101,6 +104,7 @@ impl WorkerNode {
         shutdown: CancellationToken,
     ) -> Result<()> {
         let mut router = Router::new();
+        router = health::routes(router, &self.disk);
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
         router = correct::worker_routes(router, self);

@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The code of the error for a node whose disk refuses to be written, though it is not full.
+pub const DISK_FAILED: &str = "disk_failed";
+/// The same for one whose disk does not answer.
+pub const DISK_STUCK: &str = "disk_stuck";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// The request itself is at fault. Asking again gives the same error.
@@ -134,7 +139,8 @@ impl Error {
 }
 
 fn io_code(error: &std::io::Error) -> &'static str {
-    if error.kind() == std::io::ErrorKind::StorageFull { "disk_full" } else { "io" }
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    if matches!(error.kind(), StorageFull | QuotaExceeded) { "disk_full" } else { "io" }
 }
 
 fn label(kind: Kind, code: &str) -> String {

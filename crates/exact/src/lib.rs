@@ -86,6 +86,9 @@ pub trait Cluster: Send + Sync {
     /// Whether other queries have found a worker slow.
     fn is_suspect(&self, address: &str) -> bool;
 
+    /// What is wrong with a worker's disk just now, or with the coordinator's own.
+    async fn disk_fault_of(&self, worker: Option<&str>) -> Option<ballpark_error::Error>;
+
     /// Those of these segments of which a worker keeps a copy that it has not found damaged.
     async fn kept_by(&self, address: &str, segments: Vec<SegmentId>) -> Result<Vec<SegmentId>>;
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Error, Kind, Result};
+use ballpark_error::{DISK_STUCK, Error, Kind, Result};
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
 use ballpark_storage::SegmentId;
@@ -51,6 +51,7 @@ const LIKELY_ENOUGH: u32 = 3;
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(300);
 /// Long enough for a node that does not answer a ping to be known as silent.
 const ROLL_CALL: Duration = Duration::from_secs(1);
+const ASK_OF_DISKS_EVERY: Duration = Duration::from_secs(5);
 
 /// Bounds how many of these queries a coordinator runs at once. The rest wait their turn. Small ones,
 /// such as a BI tool's look at a table, do not wait behind large ones.
@@ -186,7 +187,26 @@ impl Query<'_> {
                 let (pieces_now, was_crowded) = (pieces.clone(), tactics.crowding.is_felt());
                 let attempt =
                     Attempt { query, pieces: pieces_now, members: &members, manner, is_first, was_crowded };
-                match attempt.run(self.lane.allowance.clone()).await {
+                let mut trusted = pieces.holders();
+                trusted.retain(|holder| !tactics.estranged.contains(*holder));
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = attempt.run(self.lane.allowance.clone()) => outcome,
+                    stuck = self.until_disks_stick(trusted.into_iter().cloned().collect()) => {
+                        tactics.estranged.extend(stuck?);
+                        continue;
+                    }
+                };
+                // A node that cannot spill runs out of memory instead.
+                if outcome.as_ref().is_err_and(|error| ["io", OUT_OF_MEMORY].contains(&error.code.as_str())) {
+                    let failed = self.with_bad_disks(&members, |_| true).await;
+                    if !failed.is_empty() {
+                        tactics.estranged.extend(failed);
+                        continue;
+                    }
+                    self.cluster.disk_fault_of(None).await.map_or(Ok(()), Err)?;
+                }
+                match outcome {
                     Ok(Outcome::Answer(rows)) => return Ok(rows),
                     Ok(Outcome::Estranged(pair)) => {
                         tracing::info!(?pair, "two members of an exact attempt cannot reach each other");
@@ -229,6 +249,29 @@ impl Query<'_> {
                 return Err(error);
             }
         }
+    }
+
+    /// Returns those of the workers whose disks have stopped answering, once there are any. Fails if the coordinator's has.
+    async fn until_disks_stick(&self, workers: Vec<String>) -> Result<Vec<String>> {
+        let is_stuck = |fault: &Error| fault.code == DISK_STUCK;
+        loop {
+            sleep(ASK_OF_DISKS_EVERY).await;
+            self.cluster.disk_fault_of(None).await.filter(is_stuck).map_or(Ok(()), Err)?;
+            let stuck = self.with_bad_disks(&workers, is_stuck).await;
+            if !stuck.is_empty() {
+                return Ok(stuck);
+            }
+        }
+    }
+
+    async fn with_bad_disks(&self, workers: &[String], counts: fn(&Error) -> bool) -> Vec<String> {
+        let ask = async |worker: &String| {
+            let fault = self.cluster.disk_fault_of(Some(worker)).await.filter(counts)?;
+            tracing::info!(%fault, "an exact query passes over a worker");
+            Some(worker.clone())
+        };
+        let asked: Vec<_> = workers.iter().map(ask).collect();
+        join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// Of the segments that are `doubted`, those of which every holder is silent or says that it has no sound copy.
@@ -311,7 +354,7 @@ struct Tactics {
     members: usize,
     /// How many it began with, until it has once gone back to that.
     members_at_first: Option<usize>,
-    /// Workers that could not reach another member, or be reached by one, and those with too little memory.
+    /// Workers that could not reach another member, or be reached by one, and those with too little memory or a bad disk.
     estranged: HashSet<String>,
     manner: Manner,
     setbacks: u32,
@@ -339,6 +382,12 @@ impl Tactics {
         let error = if error.code == "disk_full" { too_large_to_spill() } else { error };
         match error.kind {
             Kind::Transient if error.code == BUSY => {}
+            // With no members, it is the coordinator's own disk that fails.
+            Kind::Transient
+                if error.code == "io" && members == 0 && self.setbacks >= SETBACKS_BEFORE_FEWER =>
+            {
+                return Err(error);
+            }
             // Members may be unable to reach the holders of their rows.
             Kind::Transient => {
                 self.setbacks += 1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{Snapshot, Table};
-use ballpark_cluster::{Caller, Coordinator, RunningQuery, UpkeepStatus};
+use ballpark_cluster::{Caller, Coordinator, Health, RunningQuery, UpkeepStatus};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub host: String,
     pub address: String,
     pub up: bool,
+    /// Why its disk is of no use, though the node answers.
+    pub disk_fault: Option<String>,
     pub retiring: bool,
     pub segments: usize,
     pub bytes: u64,
@@ -85,19 +87,24 @@ pub struct ColumnStatus {
 
 impl Status {
     pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
-        let (down, latest, upkeep, queries) = tokio::join!(
-            down(coordinator),
+        let (answers, latest, upkeep, queries) = tokio::join!(
+            roll_call(coordinator),
             timeout(PATIENCE, coordinator.catalog.latest()),
             timeout(PATIENCE, coordinator.upkeep_status()),
             coordinator.running(caller)
         );
         let latest = latest.ok().and_then(Result::ok);
         let snapshot = latest.clone().unwrap_or_else(|| coordinator.catalog.known());
-        let node = |name: &String, address: &String| NodeStatus {
-            name: name.clone(),
-            address: address.clone(),
-            up: !down.contains(address),
-            ..NodeStatus::default()
+        let node = |name: &String, address: &String| {
+            // One that was not asked has joined this very moment.
+            let answer = answers.get(&(name.clone(), address.clone()));
+            NodeStatus {
+                name: name.clone(),
+                address: address.clone(),
+                up: answer.is_none_or(Option::is_some),
+                disk_fault: answer.and_then(|it| Some(it.as_ref()?.disk_fault.as_ref()?.message.clone())),
+                ..NodeStatus::default()
+            }
         };
         let mut held = HashMap::<&str, (usize, u64)>::new();
         for stored in snapshot.segments() {
@@ -137,16 +144,16 @@ impl Status {
     }
 }
 
-/// The addresses that do not answer. Nodes send no heartbeats, so the only way to know is to ask.
-async fn down(Coordinator { catalog, peers, .. }: &Coordinator) -> HashSet<String> {
-    let snapshot = catalog.known();
-    let addresses = snapshot.workers.values().map(|worker| &worker.address);
-    let asked = addresses.chain(snapshot.coordinators.values()).map(async |address| {
-        let answers =
-            !peers.is_silent(address) && matches!(timeout(PATIENCE, peers.ping(address)).await, Ok(Ok(())));
-        (!answers).then(|| address.clone())
-    });
-    join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+/// The answer of each node, by its name and address. Nodes send no heartbeats, so the only way to know is to ask.
+async fn roll_call(coordinator: &Coordinator) -> HashMap<(String, String), Option<Health>> {
+    let snapshot = coordinator.catalog.known();
+    let workers = snapshot.workers.values().map(|worker| (&worker.name, &worker.address));
+    let asked = workers.chain(snapshot.coordinators.iter()).map(|(name, at)| (name.clone(), at.clone()));
+    let ask = |(name, address): (String, String)| async move {
+        let answer = timeout(PATIENCE, coordinator.health_of(&name, &address)).await;
+        ((name, address), answer.ok().and_then(Result::ok))
+    };
+    join_all(Vec::from_iter(asked.map(ask))).await.into_iter().collect()
 }
 
 fn wanted_copies(snapshot: &Snapshot) -> usize {

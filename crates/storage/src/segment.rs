@@ -15,6 +15,7 @@ use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use hashbrown::HashMap;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::format::{self, Column, Footer, PAGE_VALUES, Runs};
@@ -133,11 +134,12 @@ impl Segment {
     pub fn batches(self: &Arc<Self>, table: &SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
         let (segment, table, end) = (self.clone(), table.clone(), self.runs().rows());
         let (columns, step) = (Vec::from_iter(0..table.fields().len()), self.batch_rows());
-        (0..end).step_by(step as usize).map(move |start| {
+        let stretches = (0..end).step_by(step as usize).map(move |start| {
             let mut rows = Rows::new();
             rows.push(&segment, start..end.min(start + step));
-            rows.batch(&table, &columns)
-        })
+            rows.batch(&table, &columns).map(bounded)
+        });
+        stretches.flatten_ok()
     }
 
     /// As many as fit if each has the longest texts. But a page is read whole, so one long text does not make it
@@ -176,6 +178,16 @@ impl Segment {
     pub(crate) fn blame(&self, error: Error) -> Error {
         error.during(format_args!("segment {}", self.info().id))
     }
+}
+
+/// Cuts up a batch that has met a run of long texts. The parts still share its buffers.
+fn bounded(mut rest: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    std::iter::from_fn(move || {
+        let (rows, _) = ballpark_memory::rows_within(rest.columns(), 2 * BATCH_BYTES as usize);
+        let part = rest.slice(0, rows);
+        rest = rest.slice(rows, rest.num_rows() - rows);
+        (rows > 0).then_some(part)
+    })
 }
 
 fn remembered<K: Hash + Eq, T: Clone>(

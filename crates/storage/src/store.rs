@@ -4,10 +4,12 @@
 //! removed. Those that were only fetched to be read lie in a [`Cache`](crate::Cache), and are never taken for one.
 //!
 //! A kept segment that fails its checks is *quarantined*, never destroyed: the fault may lie in memory or in
-//! this program, and every other copy may be failing in the same way.
+//! this program, and every other copy may be failing in the same way. One that cannot be opened, or that the disk will
+//! not move, stays where it is, and is quarantined only in memory.
 //!
 //! Every call may block on the disk.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use ballpark_error::Result;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tempfile::NamedTempFile;
 
 use crate::disk::{room, write_if_room};
@@ -39,6 +41,15 @@ pub struct Store {
     /// Shared while a file is opened, and exclusive while one is replaced or removed, so that `open` never
     /// holds on to a file that has gone.
     names: RwLock<()>,
+    /// The files among the kept ones that are no copies.
+    unsound: Mutex<HashMap<SegmentId, Flaw>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    /// That may pass, so each reader tries again.
+    Unreadable,
+    Corrupt,
 }
 
 /// An entry of [`Store::list`].
@@ -69,7 +80,8 @@ impl Store {
             }
         };
         let open = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
-        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open: open.build(), names: RwLock::new(()) })
+        let (names, unsound) = Default::default();
+        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open: open.build(), names, unsound })
     }
 
     /// Reads a kept segment of a folder without writing anything there, as for a backup.
@@ -108,22 +120,38 @@ impl Store {
             let _names = self.names.write();
             file.persist(self.path(id)).map_err(|failed| failed.error)?;
             self.open.invalidate(&id);
+            // A disk may take files that it will not give back.
+            File::open(self.path(id)).inspect_err(|_| _ = self.note_unreadable(id))?;
+            self.unsound.lock().remove(&id);
         }
         self.sync()?;
         unless_missing(fs::remove_file(self.quarantined_path(id))).map(drop)
     }
 
     /// Stops reading and listing the segment. Its file stays until `put` or `remove`.
-    pub fn quarantine(&self, id: SegmentId) -> Result<()> {
+    pub fn quarantine(&self, id: SegmentId) {
         let _names = self.names.write();
         self.open.invalidate(&id);
-        unless_missing(fs::rename(self.path(id), self.quarantined_path(id))).map(drop)
+        if fs::rename(self.path(id), self.quarantined_path(id)).is_err() {
+            self.unsound.lock().insert(id, Flaw::Corrupt);
+        }
+    }
+
+    /// Stops listing the segment until it has been opened. Returns whether that is news.
+    pub fn note_unreadable(&self, id: SegmentId) -> bool {
+        self.open.invalidate(&id);
+        self.unsound.lock().insert(id, Flaw::Unreadable).is_none()
     }
 
     /// Keeps a quarantined segment again, if it now passes its checks.
     pub fn release(&self, id: SegmentId) -> Result<()> {
-        named(id, Segment::open(self.quarantined_path(id)))?.verify()?;
-        fs::rename(self.quarantined_path(id), self.path(id))?;
+        let is_moved = self.quarantined_path(id).exists();
+        named(id, Segment::open(if is_moved { self.quarantined_path(id) } else { self.path(id) }))?
+            .verify()?;
+        if is_moved {
+            fs::rename(self.quarantined_path(id), self.path(id))?;
+        }
+        self.unsound.lock().remove(&id);
         self.sync()
     }
 
@@ -142,22 +170,32 @@ impl Store {
             return Ok(Some(segment));
         }
         let _names = self.names.read();
+        if self.unsound.lock().get(&id) == Some(&Flaw::Corrupt) {
+            return Ok(None);
+        }
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
+        self.unsound.lock().remove(&id);
         self.open.insert(id, segment.clone());
         Ok(Some(segment))
     }
 
     pub fn keeps(&self, id: SegmentId) -> bool {
-        self.path(id).exists()
+        self.path(id).exists() && !self.unsound.lock().contains_key(&id)
     }
 
     pub fn list(&self) -> Result<Vec<Kept>> {
-        list(&self.kept_dir)
+        let (mut kept, unsound) = (list(&self.kept_dir)?, self.unsound.lock());
+        kept.retain(|file| !unsound.contains_key(&file.id));
+        Ok(kept)
     }
 
     pub fn list_quarantined(&self) -> Result<Vec<Kept>> {
-        list(&self.quarantine_dir)
+        let (mut files, unsound) = (list(&self.quarantine_dir)?, self.unsound.lock().clone());
+        if !unsound.is_empty() {
+            files.extend(list(&self.kept_dir)?.into_iter().filter(|file| unsound.contains_key(&file.id)));
+        }
+        Ok(files)
     }
 
     /// Drops the kept or quarantined copy, if there is one. Whoever is reading one can finish.
@@ -165,6 +203,7 @@ impl Store {
         let _names = self.names.write();
         self.open.invalidate(&id);
         unless_missing(fs::remove_file(self.path(id)))?;
+        self.unsound.lock().remove(&id);
         unless_missing(fs::remove_file(self.quarantined_path(id)))?;
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();

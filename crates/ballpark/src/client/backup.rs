@@ -9,6 +9,7 @@
 //! cluster of any shape. The ids of the original loads come with the rows, so that each still counts once.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::Path;
@@ -16,8 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
+    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name, staging_name,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
@@ -25,13 +27,14 @@ use ballpark_cluster::{
 use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::{SegmentId, Store};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use reqwest::Method;
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::connection::{Client, send};
+use super::connection::{Client, GLANCE, RETRY_PAUSE, send};
 use super::digits::thousands;
 use super::upload::{Load, Source, naming_files};
 
@@ -54,9 +57,16 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     let _alone = lock_to_write(dir)?;
     let earlier = dir.join(LIST_FILE).exists().then(|| read_list(dir)).transpose()?;
     let store = Arc::new(Store::open(dir)?);
+    let mut sound = HashSet::new();
     let (backup, ids) = loop {
         let backup: Backup =
-            client.ask_any(Method::GET, &["backup"]).await?.json().await.map_err(Error::bug)?;
+            serde_json::from_slice(&download(client, &["backup"]).await?).map_err(Error::bug)?;
+        let is_empty =
+            backup.views.is_empty() && backup.tables.iter().all(|it| it.definition.name == QUERY_HISTORY);
+        if is_empty && client.embedded.is_some() {
+            let advice = "to back up another, set BALLPARK_URL and BALLPARK_TOKEN";
+            return Err(Error::user("bad_request", format!("the embedded cluster has no tables; {advice}")));
+        }
         // A cluster that was lost and started afresh must not replace the only copy of what it had.
         if earlier.as_ref().is_some_and(|earlier| !backup.follows(earlier)) {
             let what = "a backup of another cluster or another copy of this one, or of a later snapshot";
@@ -66,11 +76,13 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
             ));
         }
         let ids = backup.tables.iter().map(segment_ids).collect::<Result<Vec<_>>>()?.concat();
-        let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
-        let copies = stream::iter(&ids).map(|&id| copy(client, backup.snapshot, id, store.clone()));
-        match copies.buffer_unordered(DOWNLOADS_AT_ONCE).inspect(|_| bar.inc(1)).try_collect().await {
+        let copied = tokio::select! {
+            copied = copy_all(client, backup.snapshot, &ids, &store, &mut sound) => copied,
+            never = pin(client, backup.snapshot) => match never {},
+        };
+        match copied {
             Ok(()) => break (backup, ids),
-            // It outlasted the snapshot. Most of what it fetched is in the next one too.
+            // The pin was lost, or the log has gone too far on. Most of what it fetched is in the next one too.
             Err(error) if error.code == "snapshot_gone" => {}
             Err(error) => return Err(error),
         }
@@ -125,38 +137,87 @@ fn lock_to_read(dir: &Path) -> Result<Option<File>> {
     Ok(Some(lock))
 }
 
+/// Keeps the snapshot's files on the cluster, through whichever coordinator answers.
+async fn pin(client: &Client, snapshot: u64) -> Infallible {
+    loop {
+        let coordinator = client.choose_alive(GLANCE).await;
+        let request = client.request(coordinator, Method::GET, &["backup", &snapshot.to_string()]);
+        let holding = async {
+            let mut reply = send(coordinator, request).await?;
+            while let Ok(Some(_)) = reply.chunk().await {}
+            Ok(())
+        };
+        _ = client.while_alive(coordinator, holding).await;
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Adds to those that are known to be `sound` in the folder. The new ones come first, since compaction soon replaces them.
+async fn copy_all(
+    client: &Client,
+    snapshot: u64,
+    ids: &[SegmentId],
+    store: &Arc<Store>,
+    sound: &mut HashSet<SegmentId>,
+) -> Result<()> {
+    let mut ids = Vec::from_iter(ids.iter().copied().filter(|id| !sound.contains(id)));
+    ids.sort_by_cached_key(|&id| store.keeps(id));
+    let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
+    let copy = async |id| copy(client, snapshot, id, store.clone()).await.map(|()| id);
+    let mut copies = stream::iter(ids).map(copy).buffer_unordered(DOWNLOADS_AT_ONCE);
+    while let Some(id) = copies.try_next().await? {
+        sound.insert(id);
+        bar.inc(1);
+    }
+    Ok(())
+}
+
 /// Fetches a segment, unless the folder has a sound copy.
 async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) -> Result<()> {
     let folder = store.clone();
     if spawn_blocking(move || folder.get(id).ok()??.verify().ok()).await.map_err(Error::bug)?.is_some() {
         return Ok(());
     }
+    let bytes = download(client, &["backup", &snapshot.to_string(), &id.to_string()]).await?;
+    spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
+}
+
+/// Waits for a coordinator for as long as it is alive.
+async fn download(client: &Client, path: &[&str]) -> Result<Bytes> {
     let mut failures = 0;
-    let bytes = loop {
-        let coordinator = client.choose();
-        let request =
-            client.request(coordinator, Method::GET, &["backup", &snapshot.to_string(), &id.to_string()]);
+    loop {
+        let coordinator = client.choose_alive(GLANCE).await;
+        let request = client.request(coordinator, Method::GET, path);
         let download = async {
             let reply = send(coordinator, request.timeout(DOWNLOAD_WITHIN)).await?;
             reply.bytes().await.map_err(|error| coordinator.broken(error))
         };
         failures += 1;
-        match download.await {
+        match client.while_alive(coordinator, download).await {
             Err(error) if error.is_transient() && failures < client.first_attempts() => {
                 coordinator.note_failure()
             }
-            outcome => break outcome?,
+            outcome => return outcome,
         }
-    };
-    spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
+    }
 }
 
 /// Restores the tables named, or else all of them with the views, projections, settings and saved queries. None of the
-/// tables may exist. A backup that lacks the ids of its loads is refused, unless it is to be restored `without_load_ids`.
+/// tables may exist, unless this same restore made them and was broken off. A backup that lacks the ids of its loads is refused, unless it is to be restored `without_load_ids`.
 pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load_ids: bool) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
-    let Backup { mut tables, views, admins_views, projections, mut closed, access, starts, .. } =
-        read_list(dir)?;
+    let Backup {
+        mut tables,
+        views,
+        admins_views,
+        projections,
+        mut closed,
+        access,
+        starts,
+        cluster,
+        snapshot,
+        ..
+    } = read_list(dir)?;
     if !without_load_ids && starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
         let message = "an earlier release's command made this backup without the ids of the loads, so a load that is in it \
                        counts twice if it is sent again; back up again with this release, or add --without-load-ids";
@@ -199,8 +260,13 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
     tables.sort_by_key(|table| !may_have_own(&table.definition.name));
-    for name in tables.iter().map(|table| &table.definition.name).filter(|name| !may_have_own(name)) {
-        if client.schema(name).await?.is_some() {
+    let progress = Unfinished::of((cluster, snapshot, &names));
+    let (is_resumed, mut are_in) = (progress.is_noted(client).await?, HashSet::new());
+    for table in &tables {
+        let name = &table.definition.name;
+        if is_resumed && client.sources(name, Some(&load_id_of(table))).await?.has_load {
+            are_in.insert(name.clone());
+        } else if !may_have_own(name) && client.schema(name).await?.is_some() {
             let advice = "drop it, or name the tables to restore";
             return Err(Error::user("table_exists", format!("table {name} already exists; {advice}")));
         }
@@ -208,7 +274,9 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
 
     // Before any rows, so that what was closed is never open.
     if names.is_empty() {
-        client.put(&["access"], &access).await?;
+        if !is_resumed {
+            client.put(&["access"], &access).await?;
+        }
         // A cluster that is closed by default takes none of those grants, and its default readers may be others.
         for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
             closed.entry(name.clone()).or_insert_with(|| readers.clone());
@@ -218,6 +286,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     if !closed.is_empty() {
         client.put(&["access", "readers"], &closed).await?;
     }
+    progress.note(client).await?;
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
@@ -229,63 +298,25 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
     }
     for table in &tables {
-        let (definition, ids) = (&table.definition, segment_ids(table)?);
+        let definition = &table.definition;
         let pass_over = || {
             println!(
                 "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
             )
         };
-        if may_have_own(&definition.name) && client.schema(QUERY_HISTORY).await?.is_some() {
+        let is_in = are_in.contains(&definition.name);
+        if !is_in && may_have_own(&definition.name) && client.schema(QUERY_HISTORY).await?.is_some() {
             pass_over();
             continue;
         }
-        let name_of =
-            |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
-        // Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
-        let identity = xxh3_64(format!("{:?}", (&definition.name, &table.receipts)).as_bytes());
-        let load_id = format!("{} {identity:016x}", Backup::LOAD_ID);
-        let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
-            let some = |receipts: &[String]| FormerLoads { table: table.clone(), receipts: receipts.into() };
-            receipts.chunks(RECEIPTS_AT_ONCE).map(some).map(ReceiptsToRestore::Former)
-        });
-        let all = table.receipts.chunks(RECEIPTS_AT_ONCE).map(|some| ReceiptsToRestore::Any(some.into()));
-        for receipts in Vec::from_iter(former.chain(all)) {
-            let path = ["loads", &load_id, "receipts"];
-            client.put(&path, &receipts).await?;
-        }
-        let load = Load {
-            table: definition.name.clone(),
-            table_id: Some(NO_TABLE),
-            since: Some(client.sources(&definition.name, None).await?.snapshot),
-            shard_key: name_of(definition.shard_key),
-            time_column: name_of(definition.time_column),
-            load_id: Some(load_id),
-            ..Load::default()
-        };
-        let source = || {
-            let (dir, schema) = (dir.to_owned(), definition.schema.clone());
-            let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
-                match Store::peek(&dir, id) {
-                    Ok(segment) => {
-                        Box::new(Arc::new(segment).batches(&schema).map(|batch| compacted(&batch?)))
-                    }
-                    Err(error) => Box::new(std::iter::once(Err(error))),
-                }
-            });
-            Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
-        };
-        let loaded = match client.load(&load, source).await {
+        let rows = match if is_in { Ok(table.rows) } else { restore_rows(client, dir, table).await } {
             Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => {
                 pass_over();
                 continue;
             }
-            loaded => loaded.map_err(|error| error.during(&definition.name))?,
+            rows => rows.map_err(|error| error.during(&definition.name))?,
         };
-        println!(
-            "Restored {} rows into {}.",
-            thousands(loaded.rows),
-            super::printable_lines(&definition.name)
-        );
+        println!("Restored {} rows into {}.", thousands(rows), super::printable_lines(&definition.name));
         if let Some(retention) = table.retention.as_deref().map(ballpark_plan::with_units) {
             client
                 .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&definition.name)))
@@ -298,7 +329,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
                 "Views and projections are restored only with a whole backup. {LIST_FILE} has their SQL."
             );
         }
-        return Ok(());
+        return progress.end(client).await;
     }
     for (name, rest) in projections {
         match client.execute(format!("CREATE PROJECTION IF NOT EXISTS {} {rest}", quoted(&name))).await {
@@ -321,7 +352,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         }
     }
     if views.is_empty() {
-        return Ok(());
+        return progress.end(client).await;
     }
     // This is for what the cluster had before the placeholders, or what was then on its way in.
     let mut restored = BTreeSet::from_iter(tables.into_iter().map(|table| table.definition.name));
@@ -337,7 +368,85 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         tampered,
         "it reads something closed together with something that is not as the backup has it",
     );
-    Ok(())
+    progress.end(client).await
+}
+
+/// An empty staging table, which tells a restore that was broken off from one that ended and is being repeated by mistake.
+struct Unfinished {
+    key: String,
+}
+
+impl Unfinished {
+    const TABLE: &str = "unfinished restore";
+
+    fn of(command: impl std::fmt::Debug) -> Self {
+        Self { key: format!("{:012x} end", xxh3_64(format!("{command:?}").as_bytes()) >> 16) }
+    }
+
+    async fn is_noted(&self, client: &Client) -> Result<bool> {
+        Ok(client.schema(&staging_name(Self::TABLE, &self.key)).await?.is_some())
+    }
+
+    async fn note(&self, client: &Client) -> Result<()> {
+        let schema = Schema::new(vec![Field::new("nothing", DataType::Boolean, true)]);
+        make_note(client, Self::TABLE, &self.key, schema.into()).await
+    }
+
+    async fn end(self, client: &Client) -> Result<()> {
+        client
+            .execute(format!("DROP TABLE IF EXISTS {}", quoted(&staging_name(Self::TABLE, &self.key))))
+            .await
+    }
+}
+
+async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -> Result<()> {
+    let load = Load { table: table.into(), staging: Some(key.into()), ..Load::default() };
+    let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
+    client.load(&load, no_rows).await.map(drop)
+}
+
+/// Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
+fn load_id_of(table: &BackedUpTable) -> String {
+    let identity = xxh3_64(format!("{:?}", (&table.definition.name, &table.receipts)).as_bytes());
+    format!("{} {identity:016x}", Backup::LOAD_ID)
+}
+
+/// Makes the table, with all that lets its loads count once. Returns how many rows it has.
+async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Result<u64> {
+    let (definition, ids, load_id) = (&table.definition, segment_ids(table)?, load_id_of(table));
+    for (key, files) in &table.notes {
+        make_note(client, &definition.name, key, naming_files(&definition.schema, files)).await?;
+    }
+    let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
+    let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
+        let some = |receipts: &[String]| FormerLoads { table: table.clone(), receipts: receipts.into() };
+        receipts.chunks(RECEIPTS_AT_ONCE).map(some).map(ReceiptsToRestore::Former)
+    });
+    let all = table.receipts.chunks(RECEIPTS_AT_ONCE).map(|some| ReceiptsToRestore::Any(some.into()));
+    for receipts in Vec::from_iter(former.chain(all)) {
+        let path = ["loads", &load_id, "receipts"];
+        client.put(&path, &receipts).await?;
+    }
+    let load = Load {
+        table: definition.name.clone(),
+        table_id: Some(NO_TABLE),
+        since: Some(client.sources(&definition.name, None).await?.snapshot),
+        shard_key: name_of(definition.shard_key),
+        time_column: name_of(definition.time_column),
+        load_id: Some(load_id),
+        ..Load::default()
+    };
+    let source = || {
+        let (dir, schema) = (dir.to_owned(), definition.schema.clone());
+        let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
+            match Store::peek(&dir, id) {
+                Ok(segment) => Box::new(Arc::new(segment).batches(&schema).map(|batch| compacted(&batch?))),
+                Err(error) => Box::new(std::iter::once(Err(error))),
+            }
+        });
+        Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
+    };
+    Ok(client.load(&load, source).await?.rows)
 }
 
 async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {

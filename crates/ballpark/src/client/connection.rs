@@ -24,7 +24,7 @@ use crate::local::Embedded;
 /// A live coordinator writes at least once a second.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A coordinator that takes longer to show that it is alive is not given a query, which would wait out a silence.
-const GLANCE: Duration = Duration::from_millis(300);
+pub(super) const GLANCE: Duration = Duration::from_millis(300);
 /// How long work that has begun waits for some coordinator to carry it on.
 pub(super) const OUTAGE: Duration = Duration::from_secs(60);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);

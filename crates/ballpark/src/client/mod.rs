@@ -121,15 +121,8 @@ impl Command {
                 let sql = std::io::read_to_string(std::io::stdin())?;
                 Ok(stdout().write_all(files::load_named(&Client::from_env()?, &sql).await?.as_bytes())?)
             }
-            Self::Load(options) => {
-                let client = Client::from_env()?;
-                if let Some(embedded) = &client.embedded {
-                    let dir = embedded.address.dir.display();
-                    eprintln!("BALLPARK_URL is not set, so this goes to the embedded cluster in {dir}.");
-                }
-                load::run(&client, options).await
-            }
-            Self::Sync(options) => load::sync(&Client::from_env()?, options).await,
+            Self::Load(options) => load::run(&announced_client()?, options).await,
+            Self::Sync(options) => load::sync(&announced_client()?, options).await,
             Self::Undo { table, load_id } => load::undo(&Client::from_env()?, &table, &load_id).await,
             Self::Export { what, destination } => {
                 export::export(&Client::from_env()?, what, destination).await
@@ -145,15 +138,25 @@ impl Command {
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
-            Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
+            Self::Backup { dir } => backup::back_up(&announced_client()?, &dir).await,
             Self::Restore { dir, tables, without_load_ids } => {
-                backup::restore(&Client::from_env()?, &dir, &tables, without_load_ids).await
+                backup::restore(&announced_client()?, &dir, &tables, without_load_ids).await
             }
             Self::Token { name, role, group, file } => {
                 Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role, &group)?)?)
             }
         }
     }
+}
+
+/// For a command that succeeds just as well on another cluster than was meant.
+fn announced_client() -> Result<Client> {
+    let client = Client::from_env()?;
+    if let Some(embedded) = &client.embedded {
+        let dir = embedded.address.dir.display();
+        eprintln!("BALLPARK_URL is not set, so this goes to the embedded cluster in {dir}.");
+    }
+    Ok(client)
 }
 
 /// A backup to `s3://lake/backup` would otherwise seem to succeed, and lie in a local folder called `s3:`.

@@ -12,12 +12,13 @@ use super::table::{Cells, grid, printable};
 const WORKERS_LISTED: usize = 32;
 
 pub fn describe(status: &Status) -> String {
-    let needs_attention = |worker: &&NodeStatus| !worker.up || worker.retiring;
+    let needs_attention = |worker: &&NodeStatus| !worker.up || worker.retiring || worker.disk_fault.is_some();
     let workers =
         status.workers.iter().filter(|w| status.workers.len() <= WORKERS_LISTED || needs_attention(w));
     let nodes = status.coordinators.iter().chain(workers).map(|node| {
         let state = match node {
             NodeStatus { up: false, .. } => style("down").red(),
+            NodeStatus { disk_fault: Some(_), .. } => style("bad disk").red(),
             NodeStatus { retiring: true, .. } => style("retiring").yellow(),
             _ => style("up").green(),
         };
@@ -75,6 +76,9 @@ fn summary(status: &Status) -> Vec<String> {
     )];
     if !status.catalog_answers {
         lines.push(style("The catalog does not answer: no load or new query can start.").red().to_string());
+    }
+    for fault in status.coordinators.iter().chain(workers).filter_map(|node| node.disk_fault.as_deref()) {
+        lines.push(style(format!("Mend or replace a disk: {}.", printable(fault))).red().to_string());
     }
     let unreachable: usize = tables.iter().map(|table| table.unreachable).sum();
     if unreachable > 0 {

@@ -32,6 +32,9 @@ pub struct Manifest {
     pub token: String,
     pub tokens: FirstTokens,
     pub copies: u32,
+    /// What a worker that is added begins with.
+    #[serde(default)]
+    pub worker_flags: Vec<String>,
     pub nodes: Vec<Node>,
     /// Written so that a folder can tell that it has been moved or copied.
     #[serde(default)]
@@ -72,6 +75,9 @@ pub struct Node {
     pub port: u16,
     /// More flags for its command, such as `--advertise` with the address of a proxy. Edit freely.
     pub flags: Vec<String>,
+    /// It had left the cluster when that last went down, so it is started only by name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
 }
 
 impl Role {
@@ -207,7 +213,8 @@ impl Manifest {
             pid: 0,
             data_dir,
             port: 0,
-            flags: vec![],
+            flags: if role == Role::Worker { self.worker_flags.clone() } else { Vec::new() },
+            retired: false,
         });
         self.nodes.len() - 1
     }

@@ -44,6 +44,9 @@ const STOP_WITHIN: Duration = Duration::from_secs(30);
 /// For nodes that may be busy, or electing a leader.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
+/// For a status, which itself waits a second for nodes that do not answer.
+const STATUS_WITHIN: Duration = Duration::from_secs(3);
+
 /// So many workers to a core are started with `--crowded`.
 const CROWDED: usize = 4;
 
@@ -184,7 +187,11 @@ impl Up {
         let dying: Vec<_> = cluster.nodes.iter().filter(|node| process::is_dying(node)).collect();
         process::ended(&cluster, &dying, DEATH_TAKES).await;
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
-        let stopped: Vec<_> = (0..cluster.nodes.len()).filter(is_stopped).collect();
+        let stopped: Vec<_> =
+            (0..cluster.nodes.len()).filter(is_stopped).filter(|&at| !cluster.nodes[at].retired).collect();
+        for Node { name, .. } in cluster.nodes.iter().filter(|node| node.retired) {
+            eprintln!("{name} has left the cluster. `ballpark cluster start` would have it join again.");
+        }
         let unsettled = cluster.moved.is_some().then(|| manifest::text(dir)).transpose()?;
         if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN).await {
             process::stop(&cluster, &stopped.iter().map(|&node| &cluster.nodes[node]).collect::<Vec<_>>())
@@ -205,8 +212,12 @@ impl Up {
         let tokens =
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
-        let copies = self.copies;
-        let mut cluster = Manifest { urls: vec![], token, tokens, copies, nodes: vec![], dir, moved: None };
+        let (copies, mut worker_flags) = (self.copies, self.worker_flag.clone());
+        if workers as usize >= CROWDED * crate::node::cores() {
+            worker_flags.push("--crowded".into());
+        }
+        let mut cluster =
+            Manifest { urls: vec![], token, tokens, copies, worker_flags, nodes: vec![], dir, moved: None };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
@@ -221,11 +232,7 @@ impl Up {
             }
         }
         for worker in 0..workers {
-            let added = cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
-            cluster.nodes[added].flags.clone_from(&self.worker_flag);
-            if workers as usize >= CROWDED * crate::node::cores() {
-                cluster.nodes[added].flags.push("--crowded".into());
-            }
+            cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
         }
         Ok(cluster)
     }
@@ -254,7 +261,8 @@ fn hosts_to_spare(cluster: &Manifest) -> usize {
 /// Whether the node, once started, may have to wait for others that are stopped.
 fn lacks_others(cluster: &Manifest, node: usize) -> bool {
     let node = &cluster.nodes[node];
-    let is_stopped = |other: &&Node| other.name != node.name && !process::is_running(cluster, other);
+    let is_stopped =
+        |other: &&Node| other.name != node.name && !other.retired && !process::is_running(cluster, other);
     let stopped = |role| cluster.with_role(role).filter(is_stopped);
     if node.role == Role::Catalog {
         return stopped(Role::Catalog).count() > 0;
@@ -296,13 +304,14 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
     if let Some(moved) = cluster.moved.take() {
         settle_in(moved, cluster, &mut claims).await?;
         // Its catalog has the original's address for each node until that node has joined.
-        if nodes.len() < cluster.nodes.len() {
+        if (0..cluster.nodes.len()).any(|at| !cluster.nodes[at].retired && !nodes.contains(&at)) {
             let message =
                 "this folder has been copied or moved, so first start all of it, with `ballpark cluster up`";
             return Err(Error::user("copied_cluster", message));
         }
     }
     for &node in nodes {
+        cluster.nodes[node].retired = false;
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
     }
     let spawn = |&node: &usize| {
@@ -405,14 +414,13 @@ async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
 async fn restart(dir: &Path) -> Result<()> {
     let mut cluster = Manifest::read(dir)?;
     // Workers that have been retired are stopped too, and nobody waits for them.
-    if cluster.with_role(Role::Worker).any(|worker| !process::is_running(&cluster, worker))
-        && let Ok(status) = Client::new(&cluster.urls, &cluster.token)?.status().await
-    {
-        let is_member = |node: &Node| status.workers.iter().any(|worker| worker.name == node.name);
-        let has_left = |node: &&Node| {
-            node.role == Role::Worker && !is_member(node) && !process::is_running(&cluster, node)
-        };
-        let left: HashSet<_> = cluster.nodes.iter().filter(has_left).map(|node| node.name.clone()).collect();
+    if cluster.with_role(Role::Worker).any(|worker| !process::is_running(&cluster, worker)) {
+        let retired =
+            retired_workers(&cluster).await.unwrap_or_default().into_iter().map(|at| &cluster.nodes[at]);
+        let left: HashSet<_> = retired
+            .filter(|node| !process::is_running(&cluster, node))
+            .map(|node| node.name.clone())
+            .collect();
         cluster.nodes.retain(|node| !left.contains(&node.name));
     }
     for at in (0..cluster.nodes.len()).filter(|&at| process::is_running(&cluster, &cluster.nodes[at])) {
@@ -435,6 +443,22 @@ async fn restart(dir: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The indexes of the workers that the catalog does not list, though they have been members.
+async fn retired_workers(cluster: &Manifest) -> Option<Vec<usize>> {
+    let status = Client::new(&cluster.urls, &cluster.token)
+        .ok()?
+        .status()
+        .await
+        .ok()
+        .filter(|it| it.catalog_answers)?;
+    let has_left = |node: &Node| {
+        node.role == Role::Worker
+            && status.workers.iter().all(|worker| worker.name != node.name)
+            && (ballpark_cluster::has_joined(&node.data_dir) || !process::is_running(cluster, node))
+    };
+    Some((0..cluster.nodes.len()).filter(|&at| has_left(&cluster.nodes[at])).collect())
 }
 
 /// One that runs may yet be hung, and the catalog would then have no quorum without another.
@@ -492,7 +516,19 @@ fn require_others(cluster: &Manifest, node: usize) -> Result<()> {
 }
 
 async fn down(dir: &Path) -> Result<()> {
-    let (_lock, cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
+    let (_lock, mut cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
+    // Once it is down, there is nobody to ask.
+    if cluster.moved.is_none()
+        && cluster.with_role(Role::Worker).count() > 1
+        && cluster.with_role(Role::Coordinator).any(|node| process::is_running(&cluster, node))
+        && let Ok(Some(retired)) = timeout(STATUS_WITHIN, retired_workers(&cluster)).await
+        && !retired.is_empty()
+    {
+        retired.into_iter().for_each(|at| cluster.nodes[at].retired = true);
+        if let Err(error) = cluster.write() {
+            eprintln!("warning: could not note which workers have been retired: {error}");
+        }
+    }
     for role in [Role::Coordinator, Role::Worker] {
         process::stop(&cluster, &cluster.with_role(role).collect::<Vec<_>>()).await?;
     }

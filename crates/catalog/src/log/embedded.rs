@@ -113,7 +113,7 @@ impl Embedded {
         let log = self.clone();
         let outcome = tokio::task::spawn_blocking(move || work(&log)).await.map_err(Error::bug)?;
         outcome.map_err(|error| match error.kind() {
-            ErrorKind::StorageFull => error.into(),
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error.into(),
             _ => Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}")),
         })
     }

@@ -52,7 +52,7 @@ impl Request for ReadPiece {
 
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router.call(with(node, |node, request| async move {
-        node.unless_stuck(read_piece(node.clone(), request)).await
+        node.disk.unless_stuck(read_piece(node.clone(), request)).await
     }))
 }
 
@@ -68,7 +68,7 @@ async fn read_piece(
         node.distrust(&[id]).await;
     }
     node.on_disk(move |node| {
-        let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
+        let segment = node.open_copy(id).ok_or_else(|| Error::transient("missing", "it has no copy"))?;
         let bytes = segment.bytes_at(offset..offset.saturating_add(PIECE_BYTES))?;
         Ok(Piece { bytes, of: segment.info().bytes as usize })
     })
@@ -126,7 +126,8 @@ async fn attempt(
         if let Some(dir) =
             spill.filter(|_| offset == 0 && piece.of > ballpark_memory::total() / SHARE_OF_MEMORY)
         {
-            file = Some(Arc::new(tempfile::tempfile_in(dir)?));
+            let dir = dir.to_owned();
+            file = Some(Arc::new(blocking(move || Ok(tempfile::tempfile_in(dir)?)).await?));
         }
         offset += piece.bytes.len();
         let is_last = piece.bytes.is_empty() || offset >= piece.of;

@@ -12,7 +12,6 @@
 //! - `crowd`: sparing the holders when hundreds of workers want one segment at once.
 //! - `custody`: when a file may be removed.
 //! - `scrub`: finding copies that have rotted.
-//! - `stuck`: noticing a disk that has stopped answering.
 //! - `whereabouts`: finding and keeping the segments that only old snapshots have.
 //! - `fleet`: the cluster as the protocols that place copies see it.
 
@@ -22,7 +21,6 @@ mod fetch;
 mod fleet;
 mod read;
 mod scrub;
-mod stuck;
 mod whereabouts;
 
 use std::collections::HashMap;
@@ -45,6 +43,7 @@ pub(crate) use self::fleet::{Fleet, home_partition};
 pub use self::whereabouts::PinnedSnapshot;
 pub(crate) use self::whereabouts::{Find, Whereabouts};
 use crate::WorkerNode;
+use crate::disk::{ENDS_WITHIN, PROBE_EVERY};
 
 /// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so
 /// that a query never waits behind a repair.
@@ -152,7 +151,6 @@ pub(crate) struct Copies {
     fetches: Mutex<JoinSet<()>>,
     crowds: crowd::Crowds,
     rot_found: Notify,
-    deadlines: stuck::Deadlines,
 }
 
 impl Default for Copies {
@@ -167,7 +165,6 @@ impl Default for Copies {
             fetches: Mutex::default(),
             crowds: crowd::Crowds::default(),
             rot_found: Notify::new(),
-            deadlines: stuck::Deadlines::default(),
         }
     }
 }
@@ -193,24 +190,27 @@ impl Copies {
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     crowd::routes(fetch::routes(router, node), node)
-        .call(with(
-            node,
-            |node, request: Keep| async move { node.unless_stuck(node.keep_all(request)).await },
-        ))
-        .call(with(node, |node, TakeInventory| async move { node.unless_stuck(node.take_inventory()).await }))
-        .call(with(
-            node,
-            |node, request: Remove| async move { node.unless_stuck(node.remove(request)).await },
-        ))
-        .call(with(node, |node, Prefetch(segments)| async move {
-            node.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await.map(drop)
+        .call(with(node, |node, request: Keep| async move {
+            node.disk.unless_stuck(node.keep_all(request)).await
         }))
         .call(with(
             node,
-            |node, Evict(segments)| async move { node.unless_stuck(node.evict(segments)).await },
+            |node, TakeInventory| async move { node.disk.unless_stuck(node.take_inventory()).await },
         ))
+        .call(with(node, |node, request: Remove| async move {
+            node.disk.unless_stuck(node.remove(request)).await
+        }))
+        .call(with(node, |node, Prefetch(segments)| async move {
+            let wanted = segments.iter().map(|it| (it.id, &it.holders[..])).collect();
+            node.disk.unless_stuck(node.segments(wanted)).await.map(drop)
+        }))
+        .call(with(node, |node, Evict(segments)| async move {
+            node.disk.unless_stuck(node.evict(segments)).await
+        }))
         .call(with(node, |node, Find(ids)| async move {
-            node.on_disk(|node| Ok(ids.into_iter().filter(|&id| node.store.keeps(id)).collect())).await
+            let finding =
+                node.on_disk(|node| Ok(ids.into_iter().filter(|&id| node.store.keeps(id)).collect()));
+            node.disk.unless_stuck(finding).await
         }))
 }
 
@@ -258,7 +258,7 @@ impl WorkerNode {
         self.copies.custody.lock().promise(id);
         let has_it = move |node: &Self| {
             if distrust {
-                node.verified_copy(id)?;
+                node.verified_copy(id);
             }
             Ok(node.store.keeps(id))
         };
@@ -268,7 +268,7 @@ impl WorkerNode {
         // The place is taken before the turn: a reader of this segment must not wait in the keepers' queue.
         let _place = self.copies.keepers.acquire().await;
         let turn = self.copies.turn(id).await;
-        let bytes = match self.on_disk(move |node| node.verified_copy(id)).await? {
+        let bytes = match self.on_disk(move |node| Ok(node.verified_copy(id))).await? {
             Some(cached) => blocking(move || cached.bytes()).await?,
             None => download(&self.peers, &located).await?,
         };
@@ -290,7 +290,7 @@ impl WorkerNode {
     }
 
     async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {
-        self.require_unstuck()?;
+        self.disk.probe_unless_within(PROBE_EVERY);
         let taken = self.copies.custody.lock().now();
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
@@ -314,13 +314,15 @@ impl WorkerNode {
         self: &Arc<Self>,
         Remove { segments, unless_kept_since }: Remove,
     ) -> Result<()> {
+        let mut outcome = Ok(());
         for id in segments {
             let turn = self.copies.turn(id).await;
             if self.copies.custody.lock().release(id, unless_kept_since) {
-                self.in_turn(turn, move |node| node.store.remove(id)).await?;
+                // One file that cannot be removed must not keep the others.
+                outcome = outcome.and(self.in_turn(turn, move |node| node.store.remove(id)).await);
             }
         }
-        Ok(())
+        outcome
     }
 
     /// The turn lasts until the disk is done, even if the caller stops waiting for it.
@@ -341,7 +343,7 @@ impl WorkerNode {
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let node = self.clone();
-        let watched = move || node.copies.deadlines.watch(stuck::ENDS_WITHIN, || work(&node));
+        let watched = move || node.disk.watch(ENDS_WITHIN, || work(&node));
         blocking(watched).await.map_err(|error| error.during(&self.name))
     }
 }

@@ -63,7 +63,7 @@ impl WorkerNode {
             return Ok(segment);
         }
         let turn = self.copies.turn(id).await;
-        if let Some(segment) = self.on_disk(move |node| node.open_copy(id)).await? {
+        if let Some(segment) = self.on_disk(move |node| Ok(node.open_copy(id))).await? {
             return Ok(segment);
         }
         let place = self.copies.readers.clone().acquire_owned().await;

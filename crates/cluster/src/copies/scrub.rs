@@ -15,8 +15,8 @@ use ballpark_storage::{Segment, SegmentId};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::stuck::OPENS_WITHIN;
 use crate::WorkerNode;
+use crate::disk::OPENS_WITHIN;
 
 /// About 90 GB a day.
 const CALM_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -31,7 +31,7 @@ impl WorkerNode {
     pub(crate) async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
         for &id in segments {
             let turn = self.copies.turn(id).await;
-            if let Err(error) = self.in_turn(turn, move |node| node.verified_copy(id)).await {
+            if let Err(error) = self.in_turn(turn, move |node| Ok(node.verified_copy(id))).await {
                 tracing::warn!(segment = %id, %error, "could not check a copy");
             }
         }
@@ -86,30 +86,34 @@ impl WorkerNode {
     }
 
     /// The kept copy, or else a cached one.
-    pub(super) fn open_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        Ok(self.quarantine_if_corrupt(id, self.open_kept(id))?.or_else(|| self.cache.get(id)))
+    pub(super) fn open_copy(&self, id: SegmentId) -> Option<Arc<Segment>> {
+        self.unless_unsound(id, self.open_kept(id)).or_else(|| self.cache.get(id))
     }
 
     /// The same, with every byte checked. A cached one that fails is simply dropped.
-    pub(super) fn verified_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+    pub(super) fn verified_copy(&self, id: SegmentId) -> Option<Arc<Segment>> {
         let verified = |segment: Arc<Segment>| segment.verify().map(|()| segment);
         let kept = self.open_kept(id).and_then(|kept| kept.map(verified).transpose());
         let cached = || verified(self.cache.get(id)?).inspect_err(|_| self.cache.remove(id)).ok();
-        Ok(self.quarantine_if_corrupt(id, kept)?.or_else(cached))
+        self.unless_unsound(id, kept).or_else(cached)
     }
 
     fn open_kept(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        self.copies.deadlines.watch(OPENS_WITHIN, || self.store.get(id))
+        self.disk.watch(OPENS_WITHIN, || self.store.get(id))
     }
 
-    fn quarantine_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
-        match read {
-            Err(error) if error.code == "corrupt" => {
+    /// A copy that cannot be read does not count, whatever the error.
+    fn unless_unsound<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Option<T> {
+        read.unwrap_or_else(|error| {
+            if error.code == "corrupt" {
                 tracing::error!(segment = %id, %error, "quarantining a corrupt copy");
+                self.store.quarantine(id);
                 self.copies.rot_found.notify_one();
-                self.store.quarantine(id).map(|()| None)
+            } else if self.store.note_unreadable(id) {
+                tracing::error!(segment = %id, %error, "a copy cannot be read");
+                self.copies.rot_found.notify_one();
             }
-            other => other,
-        }
+            None
+        })
     }
 }

@@ -184,12 +184,8 @@ impl Coordinator {
     /// The file of a segment of any snapshot.
     pub async fn file_of(&self, stored: &Arc<Stored>) -> Result<Bytes> {
         let fetch = async |latest: &Snapshot| {
-            download_through(
-                &self.loads.spooler.dir,
-                &self.peers,
-                &Located::of(&self.whereabouts.of(stored, latest), latest),
-            )
-            .await
+            let located = Located::of(&self.whereabouts.of(stored, latest), latest);
+            self.disk.unless_stuck(download_through(&self.dir, &self.peers, &located)).await
         };
         let (fetched, latest) = (fetch(&self.catalog.known()).await, self.catalog.known());
         if fetched.is_ok() || latest.segment(stored.info.id).is_some() {

@@ -254,8 +254,12 @@ impl Coordinator {
         if rewrite.condition.is_none() {
             return Ok((stored.info.id, stored.info.rows));
         }
-        let request = CountMatches { segment: Located::of(stored, snapshot), rewrite: rewrite.clone() };
         let ask_holders = || async {
+            // Holders may come back on other addresses, and copies may move.
+            let latest = self.catalog.known();
+            let (stored, snapshot) =
+                latest.segment(stored.info.id).map_or((stored, snapshot), |it| (it, &latest));
+            let request = CountMatches { segment: Located::of(stored, snapshot), rewrite: rewrite.clone() };
             let mut outcome =
                 Err(Error::transient("unreachable", "no copy of some of the rows can be reached"));
             let holders = stored.holders.iter().filter_map(|name| snapshot.workers.get(name));
@@ -330,7 +334,7 @@ impl Request for CountMatches {
 
 pub(crate) fn worker_routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     let count = with(node, |node, request: CountMatches| async move {
-        node.unless_stuck(node.count_matches(request)).await
+        node.disk.unless_stuck(node.count_matches(request)).await
     });
     router.task(move |request, _| count(request))
 }

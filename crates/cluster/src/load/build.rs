@@ -172,6 +172,23 @@ pub(crate) struct Built {
     pub holder: Holder,
 }
 
+impl Build {
+    /// Since the order was made, holders may have moved to other addresses, and copies to other holders.
+    pub(super) fn relocated(&self, snapshot: &ballpark_catalog::Snapshot) -> Self {
+        let mut build = self.clone();
+        let read = match &mut build.source {
+            Source::Segments(segments) => &mut segments[..],
+            Source::Spool(_) => &mut [],
+        };
+        for located in read.iter_mut().chain(&mut build.earlier) {
+            if let Some(stored) = snapshot.segment(located.id) {
+                *located = Located::of(stored, snapshot);
+            }
+        }
+        build
+    }
+}
+
 impl Request for Build {
     const METHOD: &'static str = "build";
     type Reply = Built;
@@ -208,8 +225,9 @@ impl Builds {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    let router = super::leases::routes(super::import::routes(router, node), &node.spooler);
-    let build = || with(node, |node, order: Build| async move { node.unless_stuck(node.build(order)).await });
+    let router = super::leases::routes(super::import::routes(router, node), &node.spooler, &node.disk);
+    let build =
+        || with(node, |node, order: Build| async move { node.disk.unless_stuck(node.build(order)).await });
     let leased = build();
     router.call(build()).task(move |order, _| leased(order))
 }

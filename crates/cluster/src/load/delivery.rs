@@ -91,6 +91,8 @@ pub(crate) struct Delivery<'a, F> {
     parcels: Mutex<Vec<Parcel>>,
     /// By worker, how many builds it has been sent and has not answered.
     builds: Mutex<BTreeMap<String, usize>>,
+    /// By worker, how many of its parcels could not be spread. The others may be unable to fetch from it.
+    stranded: Mutex<BTreeMap<String, usize>>,
     /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
     /// Those of them that a build has kept apart.
@@ -103,7 +105,7 @@ pub(crate) struct Delivery<'a, F> {
 
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
-        let (is_in_doubt, parcels, builds, built, apart, litter, offered) = Default::default();
+        let (is_in_doubt, parcels, builds, stranded, built, apart, litter, offered) = Default::default();
         let since = fleet.catalog().known().version;
         Self {
             fleet,
@@ -115,6 +117,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             is_in_doubt,
             parcels,
             builds,
+            stranded,
             built,
             apart,
             litter,
@@ -247,7 +250,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
         let snapshot = self.fleet.catalog().known();
-        let partition = build.layout.partition_id();
+        let (partition, build) = (build.layout.partition_id(), &build.relocated(&snapshot));
         let mut failures = Failures::default();
         loop {
             let homes = self.homes(&snapshot, partition, &failures);
@@ -269,7 +272,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     };
                     let parcel = Parcel { partition, segments, holders: vec![holder], inputs };
                     self.note_litter(builder, &parcel);
-                    let parcel = self.spread(&snapshot, &parcel).await?;
+                    let parcel = self.spread(&snapshot, &parcel).await.inspect_err(|_| {
+                        *self.stranded.lock().entry(builder.name.clone()).or_default() += 1;
+                    })?;
                     // A home may have failed to fetch it because the two that have it were lost just then. That must
                     // be found out now, while it can still be built again.
                     let is_short = parcel.holders.len() < snapshot.copies as usize;
@@ -284,10 +289,10 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     fn builder_among<'s>(&self, homes: &[&'s Worker]) -> &'s Worker {
-        let mut builds = self.builds.lock();
+        let (mut builds, stranded) = (self.builds.lock(), self.stranded.lock());
         let builder = homes
             .iter()
-            .min_by_key(|home| builds.get(&home.name).unwrap_or(&0))
+            .min_by_key(|home| (stranded.get(&home.name), builds.get(&home.name).unwrap_or(&0)))
             .expect("a load needs a host");
         *builds.entry(builder.name.clone()).or_default() += 1;
         builder

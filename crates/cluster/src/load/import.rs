@@ -188,13 +188,16 @@ impl Imports {
 }
 
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, |node, order: ReadFiles| async move { node.read_files(order).await }))
+    router.call(with(node, |node, order: ReadFiles| async move {
+        node.disk.unless_stuck(node.read_files(order)).await
+    }))
 }
 
 impl WorkerNode {
     async fn read_files(&self, order: ReadFiles) -> Result<Spooled> {
         let turn = self.imports.readers.clone().acquire_owned().await;
-        let (spool, import, dropped) = (self.spooler.create()?, order.import, CancellationToken::new());
+        let (spool, import, dropped) =
+            (self.spooler.create_aside().await?, order.import, CancellationToken::new());
         let _drop = dropped.clone().drop_guard();
         let (spool, digest) = blocking(move || {
             let _turn = turn;

@@ -23,7 +23,8 @@ use super::Delivery;
 use super::route::small_load_rows;
 use super::spool::{Spool, SpooledRows, Spools};
 use crate::Coordinator;
-use crate::copies::{Fleet, with};
+use crate::copies::{Fleet, blocking, with};
+use crate::disk::Disk;
 
 const LEASE: Duration = Duration::from_secs(60);
 /// Among a thousand busy workers, one is now and then silent for seconds. So each is waited for a second for so many of
@@ -47,7 +48,7 @@ impl Request for HoldSpools {
 
 /// A node's spools.
 pub(crate) struct Spooler {
-    pub dir: PathBuf,
+    dir: PathBuf,
     address: String,
     pub(super) spools: Arc<Spools>,
     holds: broadcast::Sender<HoldSpools>,
@@ -63,6 +64,12 @@ impl Spooler {
 
     pub fn create(&self) -> Result<Spool> {
         Spool::create(&self.dir)
+    }
+
+    /// The same, away from the network's threads.
+    pub async fn create_aside(self: &Arc<Self>) -> Result<Spool> {
+        let spooler = self.clone();
+        blocking(move || spooler.create()).await
     }
 
     /// Lets builders read a spool for as long as the lease is held.
@@ -83,8 +90,8 @@ impl Spooler {
     }
 }
 
-pub(super) fn routes(router: Router, spooler: &Arc<Spooler>) -> Router {
-    super::spool::routes(router, &spooler.spools).call(with(
+pub(super) fn routes(router: Router, spooler: &Arc<Spooler>, disk: &Arc<Disk>) -> Router {
+    super::spool::routes(router, &spooler.spools, disk).call(with(
         spooler,
         |spooler, hold: HoldSpools| async move {
             _ = spooler.holds.send(hold);

@@ -121,7 +121,7 @@ impl Loads {
 }
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    spool::routes(router, &coordinator.loads.spooler.spools)
+    spool::routes(router, &coordinator.loads.spooler.spools, &coordinator.disk)
 }
 
 impl Coordinator {
@@ -257,7 +257,8 @@ impl Coordinator {
             }
             Ok(())
         };
-        Ok(tokio::try_join!(self.route(batches, table, partitions, full), building)?.0)
+        let routing = self.disk.unless_stuck(self.route(batches, table, partitions, full));
+        Ok(tokio::try_join!(routing, building)?.0)
     }
 
     /// The places that workers may read, as an admin named them.

@@ -77,7 +77,7 @@ impl Coordinator {
             if blocks.as_mut().peek().await.is_none() {
                 return Ok(digest);
             }
-            let spool = Arc::new(Spool::create(&self.dir)?);
+            let spool = Arc::new(self.loads.spooler.create_aside().await?);
             let mut routing = JoinSet::new();
             while !spool.is_full()?
                 && let Some(block) = blocks.next().await

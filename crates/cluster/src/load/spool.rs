@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::build::{MOST_BUDGET_MIB, memory_mib};
 use crate::copies::{blocking, with};
+use crate::disk::Disk;
 
 /// A builder holds one partition's share of a spool in memory. The more that is, the larger its time bands.
 const BUILD_ROWS: u64 = 16 << 20;
@@ -264,10 +265,11 @@ impl Request for ReadSpool {
     type Reply = Vec<Bytes>;
 }
 
-pub(super) fn routes(router: Router, spools: &Arc<Spools>) -> Router {
-    router.call(with(spools, |spools, request: ReadSpool| async move {
+pub(super) fn routes(router: Router, spools: &Arc<Spools>, disk: &Arc<Disk>) -> Router {
+    router.call(with(&Arc::new((spools.clone(), disk.clone())), |both, request: ReadSpool| async move {
+        let (spools, disk) = &*both;
         let spool = spools.0.lock().get(&request.spool).cloned();
         let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
-        blocking(move || spool.read(request)).await
+        disk.unless_stuck(blocking(move || spool.read(request))).await
     }))
 }

@@ -193,8 +193,9 @@ impl Coordinator {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    super::lookup::routes(router, node)
-        .call(with(node, |node, order: JoinSegments| async move { node.join_segments(order).await }))
+    super::lookup::routes(router, node).call(with(node, |node, order: JoinSegments| async move {
+        node.disk.unless_stuck(node.join_segments(order)).await
+    }))
 }
 
 impl WorkerNode {
@@ -203,7 +204,7 @@ impl WorkerNode {
         let ids = segments.iter().map(|located| located.id).collect_vec();
         let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
         let bytes = BLOCK_ROWS * ROW_BYTES / AMPLE_BYTES.div_ceil(ballpark_memory::total() / pool.threads());
-        let (spool, destination) = (Arc::new(self.spooler.create()?), Arc::new(destination));
+        let (spool, destination) = (Arc::new(self.spooler.create_aside().await?), Arc::new(destination));
 
         let join = |block: Rows| {
             let (joins, spool, destination) = (joins.clone(), spool.clone(), destination.clone());

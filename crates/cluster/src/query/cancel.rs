@@ -220,7 +220,14 @@ impl Coordinator {
     }
 
     pub(crate) fn others(&self) -> Vec<String> {
-        self.catalog.known().coordinators.values().filter(|other| **other != self.address).cloned().collect()
+        self.catalog
+            .known()
+            .coordinators
+            .values()
+            .filter(|other| **other != self.address)
+            .unique()
+            .cloned()
+            .collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
-    RestoredReceipt, Snapshot, Table, View, is_staged_by_a_load,
+    RestoredReceipt, Snapshot, Table, View, is_staged_by_a_load, staging_name,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -27,6 +27,9 @@ pub struct Backup {
     /// What tells the cluster from a copy of it that has gone its own way: see [`History::starts`]. Older backups do not say.
     #[serde(default)]
     pub starts: BTreeMap<u64, String>,
+    /// The last version that the catalog could not have lost since. Older backups do not say.
+    #[serde(default)]
+    pub witnessed: Option<u64>,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
@@ -52,6 +55,9 @@ pub struct BackedUpTable {
     /// Some of those again, by the columns that the table had for them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<FormerLoads>,
+    /// The files of the notes that interrupted commands keep their load ids in, by each one's staging key.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub notes: BTreeMap<String, BTreeMap<String, String>>,
     pub retention: Option<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
@@ -98,11 +104,12 @@ impl Backup {
         Ok(load_id.starts_with(Self::LOAD_ID))
     }
 
-    /// Whether that one's snapshot is in this one's past.
+    /// Whether all that had been acknowledged by that one's snapshot is in this one's past.
     pub fn follows(&self, earlier: &Self) -> bool {
+        let past = earlier.witnessed.unwrap_or(earlier.snapshot);
         self.cluster == earlier.cluster
-            && self.snapshot >= earlier.snapshot
-            && (earlier.starts.is_empty() || self.starts.range(..=earlier.snapshot).eq(&earlier.starts))
+            && self.snapshot >= past
+            && (earlier.starts.is_empty() || self.starts.range(..=past).eq(earlier.starts.range(..=past)))
     }
 }
 
@@ -125,7 +132,17 @@ impl BackedUpTable {
         let segments = segments.iter().map(|info| info.id.to_string()).collect();
         let (files, retention) =
             (table.provenance.files.clone().into_iter().collect(), table.retention.clone());
+        let staged = history.latest().tables.values().filter(|it| it.name.starts_with(&table.name));
+        let notes = staged.filter_map(|note| {
+            let key = note
+                .name
+                .strip_prefix(staging_name(&table.name, "").strip_suffix(')')?)?
+                .strip_suffix(')')?;
+            let is_note = key.ends_with(" end") && is_staged_by_a_load(&note.name);
+            is_note.then(|| (key.to_owned(), note.provenance.files.clone().into_iter().collect()))
+        });
         Self {
+            notes: notes.collect(),
             definition: table.definition(),
             rows: table.rows(),
             files,
@@ -231,7 +248,7 @@ impl Coordinator {
         let backup = self.listed(changed);
         // A version that the catalog loses would make this cluster seem another to the next backup.
         self.offer_to_witnesses(backup.snapshot).await;
-        Ok(backup)
+        Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), ..backup })
     }
 
     fn listed(&self, changed_views: BTreeSet<String>) -> Backup {
@@ -263,6 +280,7 @@ impl Coordinator {
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
+            witnessed: None,
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
             views: snapshot

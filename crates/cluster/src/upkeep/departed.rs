@@ -60,7 +60,7 @@ impl<F: Fleet> Steward<'_, F> {
                 let has_room = |room| room >= stored.info.bytes;
                 !sources.contains(&&worker.name)
                     && seen(worker).is_some_and(|it| {
-                        !it.is_silent() && !it.is_full(now) && it.room.is_some_and(has_room)
+                        !it.is_silent() && it.intake.is_open(now) && it.room.is_some_and(has_room)
                     })
             };
             let partition = home_partition(name, stored.info.partition, snapshot.partitions);

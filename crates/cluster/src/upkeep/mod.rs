@@ -44,6 +44,7 @@ pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
 use crate::copies::{Fleet, with};
 use crate::correct::NewestDays;
+use crate::health::not_at_its_address;
 use crate::load::Uncommitted;
 use crate::reachability::Verdict;
 
@@ -111,9 +112,9 @@ impl<'a, F: Fleet> Steward<'a, F> {
     }
 }
 
-/// Fails unless the coordinator could lead, and gives its status if it does.
+/// Fails unless the coordinator of this name could lead, and gives its status if it does.
 #[derive(Serialize, Deserialize)]
-struct AskLeader;
+struct AskLeader(String);
 
 impl Request for AskLeader {
     const METHOD: &'static str = "ask_leader";
@@ -130,7 +131,10 @@ impl Request for AskInUse {
 
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
-        .call(with(coordinator, |coordinator, AskLeader| async move {
+        .call(with(coordinator, |coordinator, AskLeader(name)| async move {
+            if name != coordinator.name {
+                return Err(not_at_its_address(&name));
+            }
             if !coordinator.has_caught_up() {
                 return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
             }
@@ -174,10 +178,10 @@ impl Coordinator {
     /// The reply of the first coordinator, among those named before this one, that could lead.
     async fn ask_seniors(&self) -> Option<Option<UpkeepStatus>> {
         let coordinators = self.catalog.known().coordinators.clone();
-        for (_, address) in coordinators.range(..self.name.clone()) {
+        for (name, address) in coordinators.range(..self.name.clone()) {
             if *address != self.address
                 && !self.peers.is_silent(address)
-                && let Ok(status) = self.peers.call(address, &AskLeader).await
+                && let Ok(status) = self.peers.call(address, &AskLeader(name.clone())).await
             {
                 return Some(status);
             }

@@ -7,6 +7,9 @@
 //!
 //! Each pass sends a worker a second's worth of bytes, starting with the segments that have fewest copies. Moving a segment
 //! that has all its copies is *rebalancing*, which is optional: it waits while a target's disk is down to its reserve.
+//!
+//! A pass commits in short *steps*, since the catalog refuses whatever began before the last sweep. A worker that takes none
+//! of its copies, for whatever reason, is no target for a while.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -28,6 +31,12 @@ use crate::copies::{Fleet, Keep, home_partition};
 pub(super) const MENDS_AT_ONCE: usize = 32;
 /// So that a pass over very small segments still ends soon.
 pub(super) const LEAST_CHARGE_BYTES: u64 = 512 << 10;
+
+/// For so long a step takes up more segments.
+const STEP: Duration = Duration::from_millis(500);
+/// And a pass more steps. Copies that need only be checked cost no bytes, and something more urgent may have come up.
+const PASS: Duration = Duration::from_secs(5);
+const COMMIT_ATTEMPTS: usize = 3;
 
 pub(crate) struct Repairs {
     pub status: UpkeepStatus,
@@ -112,8 +121,8 @@ impl<'a> View<'a> {
         let sighting = |worker: &Worker| self.survey.workers.get(&worker.name);
         let can_have = |worker: &Worker| {
             sighting(worker).is_some_and(|seen| {
-                let has_room = sources.contains(&worker.name) || !seen.is_full(self.now);
-                has_room && !seen.is_away(self.now, self.away_after)
+                let has_it = sources.contains(&worker.name) && !seen.intake.is_failing(self.now);
+                (has_it || seen.intake.is_open(self.now)) && !seen.is_away(self.now, self.away_after)
             })
         };
         let homes = self.snapshot.homes_among(partition, can_have).into_iter();
@@ -176,6 +185,7 @@ impl<F: Fleet> Steward<'_, F> {
     pub fn plan_repairs(&self, before: &UpkeepStatus) -> Repairs {
         let (snapshot, now) = (self.fleet.catalog().known(), self.fleet.now());
         let mut survey = self.survey.lock();
+        survey.workers.values_mut().for_each(|seen| seen.intake.end_pass(now));
         let away = survey.workers.iter().filter(|(_, seen)| seen.is_away(now, self.options.away_after));
         let mut status =
             UpkeepStatus { away: away.map(|(name, _)| name.clone()).collect(), ..Default::default() };
@@ -206,17 +216,15 @@ impl<F: Fleet> Steward<'_, F> {
     pub async fn repair(&self, Repairs { status, snapshot, mends }: Repairs) -> Result<()> {
         if !mends.is_empty() {
             tracing::info!(segments = mends.len(), status.bytes_to_copy, "repairing");
-            let mending: Vec<_> = mends.iter().map(|mend| self.mend(mend, &snapshot)).collect();
-            let changes: Vec<_> = stream::iter(mending).buffer_unordered(MENDS_AT_ONCE).collect().await;
-            let changes: Vec<_> = changes.into_iter().flatten().collect();
-            if !changes.is_empty() {
-                self.fleet.commit(Change::Holders { begun: snapshot.version, changes }).await?;
-            }
+        }
+        let (began, mut done) = (self.fleet.now(), 0);
+        while done < mends.len() && (done == 0 || self.fleet.now() - began < PASS) {
+            done += self.step(&mends[done..], &snapshot).await?;
         }
         self.dismiss_retired().await?;
         // A segment larger than a second's worth was sent whole, so the next pass waits for the excess.
         let mut sent: BTreeMap<_, u64> = BTreeMap::new();
-        for mend in &mends {
+        for mend in &mends[..done] {
             mend.receivers().for_each(|name| *sent.entry(name).or_default() += mend.stored.info.bytes);
         }
         let seconds = sent.into_values().max().unwrap_or(0) / self.options.bytes_per_second;
@@ -226,17 +234,43 @@ impl<F: Fleet> Steward<'_, F> {
         Ok(())
     }
 
+    /// Does and commits the first few of these, and returns how many.
+    async fn step(&self, mends: &[Mend], snapshot: &Snapshot) -> Result<usize> {
+        let (began, mut begun) = (self.fleet.now(), self.fleet.catalog().known().version);
+        let in_time = (0..mends.len()).take_while(|&at| at == 0 || self.fleet.now() - began < STEP);
+        let mending = stream::iter(in_time).map(|at| self.mend(&mends[at], snapshot, true));
+        let mut outcomes: Vec<_> = mending.buffer_unordered(MENDS_AT_ONCE).collect().await;
+        let (done, mut attempts) = (outcomes.len(), 1..COMMIT_ATTEMPTS);
+        loop {
+            let changes: Vec<_> = outcomes.into_iter().flatten().collect();
+            if changes.is_empty() {
+                return Ok(done);
+            }
+            match self.fleet.commit(Change::Holders { begun, changes }).await {
+                Err(error) if error.code == "swept" && attempts.next().is_some() => {}
+                outcome => return outcome.map(|_| done),
+            }
+            // The copies have been made and checked. Only the promises to keep them are too old.
+            begun = self.fleet.latest().await?.version;
+            let mending = stream::iter(0..done).map(|at| self.mend(&mends[at], snapshot, false));
+            outcomes = mending.buffer_unordered(MENDS_AT_ONCE).collect().await;
+        }
+    }
+
     /// The targets that already have the segment are asked too, and check it. Their promise is what makes it safe to drop
     /// a holder, whatever another leader has dropped meanwhile.
-    async fn mend(&self, mend: &Mend, snapshot: &Snapshot) -> Option<HolderChange> {
+    async fn mend(&self, mend: &Mend, snapshot: &Snapshot, distrust: bool) -> Option<HolderChange> {
         let segment = mend.stored.info.id;
         let segments = vec![Located::on(segment, &mend.sources, snapshot)];
-        let keep = Keep { segments, distrust: true, is_optional: mend.is_optional };
+        let keep = Keep { segments, distrust, is_optional: mend.is_optional };
         let asked = mend.targets.iter().map(|name| self.ask_to_keep(&snapshot.workers[name], segment, &keep));
         let kept = join_all(asked).await;
         let lost = if kept.contains(&false) { Vec::new() } else { mend.surplus.clone() };
         let keepers = mend.targets.iter().zip(kept).filter(|(_, kept)| *kept);
         let gained: Vec<_> = keepers.map(|(name, _)| snapshot.workers[name].holder()).collect();
+        for new in gained.iter().filter(|it| !mend.sources.contains(&it.worker)) {
+            self.survey.lock().workers.entry(new.worker.clone()).or_default().intake.note_new_copy();
+        }
         let is_news = !lost.is_empty() || gained.iter().any(|new| !mend.stored.holders.contains(&new.worker));
         is_news.then_some(HolderChange { segment, gained, lost })
     }
@@ -252,9 +286,7 @@ impl<F: Fleet> Steward<'_, F> {
             }
             Err(error) => {
                 tracing::warn!(worker = worker.name, %segment, %error, "could not make a copy");
-                if error.code == "disk_full" {
-                    sighting.found_full = Some(self.fleet.now());
-                }
+                sighting.intake.note_failure(&error, self.fleet.now());
                 false
             }
         }

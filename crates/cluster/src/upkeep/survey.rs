@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Snapshot, Worker};
-use ballpark_storage::SegmentId;
+use ballpark_error::Error;
+use ballpark_storage::{NO_ROOM, SegmentId};
 use futures::{StreamExt, stream};
 
 use super::Steward;
@@ -17,8 +18,8 @@ use crate::copies::{Fleet, Inventory, Stamp, TakeInventory};
 const LEAST_PERIOD: Duration = Duration::from_secs(5);
 const PERIOD_FOR_EACH_WORKER: Duration = Duration::from_millis(50);
 const INVENTORIES_AT_ONCE: usize = 32;
-/// How long after refusing a copy a worker is offered no more.
-const FULL_FOR: Duration = Duration::from_secs(30);
+/// How long a worker that takes no copy is offered no more: at first, and once it has failed again and again, or is full.
+const PASSED_OVER_FOR: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -44,7 +45,7 @@ pub(super) struct Sighting {
     /// When the last inventory came, and from which of the worker's starts.
     answered: Option<(Instant, u64)>,
     silent_since: Option<Instant>,
-    pub found_full: Option<Instant>,
+    pub intake: Intake,
     /// The bytes that optional work may still put on its disk.
     pub room: Option<u64>,
     pub taken: Option<Stamp>,
@@ -62,6 +63,50 @@ pub(super) struct Sighting {
     pub looked_up: Vec<String>,
 }
 
+/// How a worker has fared with the copies that it was asked to keep.
+#[derive(Default)]
+pub(super) struct Intake {
+    /// In the present pass. A failure beside a success is more likely the segment's than the worker's.
+    has_failed: bool,
+    has_taken: bool,
+    found_full: Option<Instant>,
+    /// Since when it is passed over for failing, and for how long.
+    pause: Option<(Instant, Duration)>,
+}
+
+impl Intake {
+    pub fn note_new_copy(&mut self) {
+        self.has_taken = true;
+    }
+
+    pub fn note_failure(&mut self, error: &Error, now: Instant) {
+        match error.code.as_str() {
+            // Optional work waits for room, and goes nowhere else.
+            NO_ROOM => {}
+            "disk_full" => self.found_full = Some(now),
+            _ => self.has_failed = true,
+        }
+    }
+
+    pub fn end_pass(&mut self, now: Instant) {
+        let (least, most) = PASSED_OVER_FOR;
+        if self.has_taken {
+            self.pause = None;
+        } else if self.has_failed {
+            self.pause = Some((now, self.pause.map_or(least, |(_, last)| most.min(2 * last))));
+        }
+        (self.has_taken, self.has_failed) = (false, false);
+    }
+
+    pub fn is_failing(&self, now: Instant) -> bool {
+        self.pause.is_some_and(|(since, length)| now - since < length)
+    }
+
+    pub fn is_open(&self, now: Instant) -> bool {
+        !self.is_failing(now) && self.found_full.is_none_or(|found| now - found >= PASSED_OVER_FOR.1)
+    }
+}
+
 impl Sighting {
     pub fn is_silent(&self) -> bool {
         self.silent_since.is_some()
@@ -71,12 +116,9 @@ impl Sighting {
         self.silent_since.is_some_and(|since| now - since >= away_after)
     }
 
-    pub fn is_full(&self, now: Instant) -> bool {
-        self.found_full.is_some_and(|found| now - found < FULL_FOR)
-    }
-
     /// It has just been given a copy that the catalog does not list.
     pub fn note_spare(&mut self, id: SegmentId, now: Instant) {
+        self.intake.note_new_copy();
         self.quarantined.remove(&id);
         self.unlisted.insert(id, now);
     }
@@ -145,6 +187,12 @@ impl<F: Fleet> Steward<'_, F> {
         // A worker with a disk that has not joined yet, or that cannot be read, is as good as absent.
         match reply.ok().filter(|inventory| inventory.holder == worker.holder()) {
             Some(inventory) => {
+                if sighting.is_silent()
+                    || sighting.answered.is_some_and(|(_, joined)| joined != worker.joined)
+                {
+                    // Its failures were those of an outage, which is over.
+                    (sighting.intake.pause, sighting.intake.has_failed) = (None, false);
+                }
                 (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
                 sighting.compare(inventory, listed, now);
                 sighting.version = version;

@@ -287,7 +287,14 @@ impl Coordinator {
                 Ok(Err(_)) => {
                     Error::transient("catalog_unavailable", "the catalog is catching up; try again")
                 }
-                Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => return Ok(()),
+                Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => {
+                    // A worker that shows signs of life is waited for, however long it takes to read its mirror.
+                    self.ask_unheard().await?;
+                    if self.doubts.hearing.lock().len() == heard {
+                        return Ok(());
+                    }
+                    continue;
+                }
                 Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
                     if self.doubts.is_new && self.missed().is_none() {
                         return Ok(());

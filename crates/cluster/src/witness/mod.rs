@@ -29,7 +29,7 @@
 //! It also yields to the operator in two cases, since lost machines could otherwise never be replaced: a worker may join
 //! while the earlier hosts are down, and a set of which most members have been retired needs only as many as stay.
 //!
-//! - `quorum`: whom a change is sent to, and `reconfigure`: replacing the members that are down.
+//! - `quorum`: whom a change is sent to, `mirroring`: sending it, and `reconfigure`: replacing the members that are down.
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that.
 //! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
@@ -39,11 +39,11 @@ mod announce;
 mod doubt;
 mod hearing;
 mod marks;
+mod mirroring;
 mod quorum;
 mod reconfigure;
 
-use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -51,8 +51,6 @@ use std::time::{Duration, Instant};
 use ballpark_catalog::{Change, Excerpt, Reach, Snapshot, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
-use futures::future::join_all;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -63,6 +61,8 @@ use self::marks::Marks;
 pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
 use crate::copies::with;
+use crate::disk::ENDS_WITHIN;
+use crate::health::not_at_its_address;
 use crate::{Coordinator, WorkerNode};
 
 const PARTITION: u32 = 0;
@@ -128,15 +128,20 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
             let (is_copy, marks) = (node.marks.is_copy(), node.marks.get());
-            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk, marks, is_copy))
+            Ok((
+                node.on_mirror(move |node| async move { node.mirror.excerpt(after).await }).await?,
+                disk,
+                marks,
+                is_copy,
+            ))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
             let excerpt = request.if_for(&node)?;
-            to_the_end(async move { node.mirror.keep(&excerpt).await }).await
+            node.on_mirror(move |node| async move { node.mirror.keep(&excerpt).await }).await
         }))
         .call(with(node, |node, request: ToWorker<DiscardMirror>| async move {
             request.if_for(&node)?;
-            node.mirror.discard().await
+            node.on_mirror(|node| async move { node.mirror.discard().await }).await
         }))
 }
 
@@ -144,12 +149,25 @@ pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>)
     doubt::routes(announce::routes(router, coordinator), coordinator)
 }
 
-/// Goes on if the asker goes away. A mirror that is interrupted has to be read again from its start.
-async fn to_the_end<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    tokio::spawn(work).await.map_err(Error::bug)?
-}
-
 impl WorkerNode {
+    /// The work goes on if the asker goes away. A mirror that is interrupted has to be read again from its start.
+    async fn on_mirror<T: Send + 'static, W: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Self>) -> W,
+    ) -> Result<T> {
+        let (disk, work) = (self.disk.clone(), work(self.clone()));
+        let timed = async move {
+            let _timed = disk.time(ENDS_WITHIN);
+            work.await
+        };
+        let outcome = self.disk.unless_stuck(async { tokio::spawn(timed).await.map_err(Error::bug)? }).await;
+        // A mirror shares the embedded catalog's code, but its failure is only this worker's.
+        outcome.map_err(|error| match error.code.as_str() {
+            "catalog_unavailable" => Error::transient("io", format!("the mirror of {}: {error}", self.name)),
+            _ => error,
+        })
+    }
+
     /// A mirror that has rotted is begun again. Coordinators learn of that from the next announcement.
     pub(crate) async fn scrub_mirror(&self) {
         loop {
@@ -165,7 +183,7 @@ impl WorkerNode {
 impl<T> ToWorker<T> {
     fn if_for(self, node: &WorkerNode) -> Result<T> {
         if self.name != node.name || node.cluster.get().is_some_and(|its| *its != self.cluster) {
-            return Err(Error::transient("unreachable", format!("{} is not at its address", self.name)));
+            return Err(not_at_its_address(&self.name));
         }
         Ok(self.order)
     }
@@ -176,6 +194,7 @@ pub(crate) struct Witnesses {
     /// By the worker's name and start.
     reaches: Mutex<HashMap<(String, u64), Reach>>,
     outages: reconfigure::Outages,
+    laggards: mirroring::Laggards,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
     /// The last version that has been sent to the witnesses, whether or not they took it.
@@ -332,6 +351,10 @@ impl Coordinator {
         }
     }
 
+    pub(crate) fn last_witnessed(&self) -> u64 {
+        self.witnesses.witnessed.load(Relaxed).max(self.marks.get().acknowledged)
+    }
+
     fn note_offered(&self, version: u64) {
         self.witnesses.offered.send_modify(|offered| *offered = version.max(*offered));
     }
@@ -351,75 +374,6 @@ impl Coordinator {
         self.reconfigure_replicas(away_after).await.and(mirrored)
     }
 
-    async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
-        let snapshot = self.catalog.known();
-        let mut earlier = self.catalog.before_workers_joined(self.witnesses.handed_over.load(Relaxed));
-        earlier.retain(|before| before.version < snapshot.version && before.replicas.spans_all_hosts());
-        let last_joining = earlier.last().map_or(0, |before| before.version + 1);
-        let versions = *versions.start()..=last_joining.max(*versions.end());
-        let mut failures = HashMap::<&str, Error>::new();
-        loop {
-            let can = |worker: &Worker| {
-                !failures.contains_key(&*worker.name) && !self.peers.is_silent(&worker.address)
-            };
-            let Some(mut witnesses) = quorum::witnesses(&snapshot, can) else {
-                let missing = usual_witnesses(&snapshot).into_iter().filter(|worker| !can(worker));
-                let missing = missing.map(|worker| &worker.name).join(", ");
-                let message = format!(
-                    "too few hosts can keep the catalog's log without {missing}; see `ballpark status`"
-                );
-                return Err(match failures.into_values().next() {
-                    Some(cause) => cause.during(message),
-                    None => Error::transient("too_few_copies", message),
-                });
-            };
-            // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
-            let mut is_handed_over = true;
-            for before in &earlier {
-                is_handed_over &= add_earlier_workers(&mut witnesses, before, &snapshot, can);
-            }
-            let outcomes =
-                join_all(witnesses.iter().map(|worker| self.mirror_on(worker, versions.clone()))).await;
-            for (worker, outcome) in witnesses.iter().zip(&outcomes) {
-                self.witnesses.outages.note(worker, outcome.is_err());
-            }
-            if outcomes.iter().all(Result::is_ok) {
-                if is_handed_over {
-                    self.witnesses.handed_over.fetch_max(snapshot.version, Relaxed);
-                }
-                return Ok(());
-            }
-            for (worker, outcome) in witnesses.into_iter().zip(outcomes) {
-                match outcome {
-                    Err(error) if error.code.starts_with("catalog_") => return Err(error),
-                    outcome => failures.extend(outcome.err().map(|error| (&*worker.name, error))),
-                }
-            }
-        }
-    }
-
-    async fn mirror_on(&self, worker: &Worker, versions: RangeInclusive<u64>) -> Result<()> {
-        let (checkpoint, version) = versions.into_inner();
-        let start = (worker.name.clone(), worker.joined);
-        let mut reach = self.witnesses.reaches.lock().get(&start).copied();
-        loop {
-            let after = match reach {
-                None => version - 1,
-                Some(Reach { end, .. }) if end < version => end,
-                // Only a checkpoint lets it drop the entries before.
-                Some(Reach { oldest, .. }) if oldest < checkpoint => oldest,
-                Some(_) => return Ok(()),
-            };
-            reach = match self.order(worker, self.catalog.excerpt(after).await?).await {
-                Ok(reach) => Some(reach),
-                Err(error) => self.overrule(worker, error).await.map(|()| None)?,
-            };
-            let mut reaches = self.witnesses.reaches.lock();
-            reaches.retain(|(name, _), _| *name != worker.name);
-            reaches.extend(reach.map(|reach| (start.clone(), reach)));
-        }
-    }
-
     /// Gives up as soon as the worker is silent: another can answer for it.
     async fn order<T>(&self, worker: &Worker, order: T) -> Result<<ToWorker<T> as Request>::Reply>
     where
@@ -430,7 +384,7 @@ impl Coordinator {
         self.call_unless_silent(&worker.name, &worker.address, &request).await
     }
 
-    async fn call_unless_silent<R: Request>(
+    pub(crate) async fn call_unless_silent<R: Request>(
         &self,
         name: &str,
         address: &str,
@@ -447,25 +401,4 @@ impl Coordinator {
             reply = self.peers.call(address, request) => reply,
         }
     }
-}
-
-/// Adds workers that were there `before`, until the witnesses have enough of their hosts. Says whether they do.
-fn add_earlier_workers<'s>(
-    witnesses: &mut Vec<&'s Worker>,
-    before: &Snapshot,
-    now: &'s Snapshot,
-    can: impl Fn(&Worker) -> bool,
-) -> bool {
-    let host_then =
-        |worker: &Worker| before.workers.get(&worker.name).filter(|it| !it.retiring).map(|it| &it.host);
-    let mut hosts: HashSet<_> = witnesses.iter().filter_map(|witness| host_then(witness)).collect();
-    for worker in before.workers.keys().filter_map(|name| now.workers.get(name)) {
-        if hosts.len() >= before.hosts_needed() {
-            break;
-        }
-        if host_then(worker).is_some_and(|host| can(worker) && hosts.insert(host)) {
-            witnesses.push(worker);
-        }
-    }
-    before.workers.is_empty() || hosts.len() >= before.hosts_needed()
 }

@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, Worker};
-use ballpark_error::Result;
+use ballpark_catalog::{Change, ReplicaSet, Worker};
+use ballpark_error::{Error, Result};
+use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Coordinator;
 
 /// A worker whose mirror last failed so long ago may become a member again.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+const REPLACED_WITHIN: Duration = Duration::from_secs(20);
 
 /// The workers that could not be sent the log when that was last tried, by name.
 #[derive(Default)]
@@ -44,6 +46,26 @@ impl Outages {
 }
 
 impl Coordinator {
+    /// Returns once no member is retiring. Until then a coordinator that starts may wait for one.
+    pub(crate) async fn replace_retiring_witnesses(&self) -> Result<()> {
+        let began = Instant::now();
+        let is_due = || {
+            let snapshot = self.catalog.known();
+            snapshot.workers.values().any(|it| it.retiring && snapshot.replicas.has_member(&it.name))
+        };
+        while is_due() {
+            if began.elapsed() > REPLACED_WITHIN {
+                let message =
+                    "the worker is retiring, but has yet to leave the catalog's replica set; run this again";
+                return Err(Error::transient("outcome_unknown", message));
+            }
+            if self.reconfigure_replicas(Duration::MAX).await.is_err() || is_due() {
+                tokio::time::sleep(super::TRY_AGAIN_AFTER).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the members that are retiring, or that have been silent or failing for as long as `away_after`.
     pub(super) async fn reconfigure_replicas(&self, away_after: Duration) -> Result<()> {
         let (mut snapshot, outages) = (self.catalog.known(), &self.witnesses.outages);
@@ -59,7 +81,16 @@ impl Coordinator {
         // A leader that is cut off could not have its proposal adopted, and would only make quorums harder for the others.
         let has_quorum = super::quorum::targets(&snapshot.replicas.current, &snapshot, is_up).is_some();
         if has_quorum && wanted != *snapshot.replicas.newest() {
-            snapshot = self.catalog.commit(Change::ProposeReplicas(wanted)).await?;
+            // Nothing has been asked of a newcomer, so it may be long lost, and another node may have its address.
+            let is_wanted = |worker: &Worker| matches!(&wanted, ReplicaSet::Members(names) if names.contains(&worker.name));
+            let newcomers = snapshot
+                .workers
+                .values()
+                .filter(|worker| is_wanted(worker) && !is_member(worker) && is_up(worker));
+            let checks: Vec<_> = newcomers.map(|worker| self.is_fit_to_witness(worker)).collect();
+            if !join_all(checks).await.contains(&false) {
+                snapshot = self.catalog.commit(Change::ProposeReplicas(wanted)).await?;
+            }
         }
         if let Some(proposal) = &snapshot.replicas.proposal {
             self.witness(proposal.version).await?;
@@ -67,5 +98,15 @@ impl Coordinator {
             tracing::info!(replicas = ?proposal.set, "the catalog has a new replica set");
         }
         Ok(())
+    }
+
+    async fn is_fit_to_witness(&self, worker: &Worker) -> bool {
+        let health = self.health_of(&worker.name, &worker.address).await;
+        let is_fit = health.is_ok_and(|health| health.disk_fault.is_none());
+        // Silence is known by itself, and is forgotten as soon as it ends.
+        if !is_fit && !self.peers.is_silent(&worker.address) {
+            self.witnesses.outages.note(worker, true);
+        }
+        is_fit
     }
 }

@@ -54,6 +54,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/partitions/{count}", put(grow))
         .route("/v1/backup", get(backup))
+        .route("/v1/backup/{snapshot}", get(pin_snapshot))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
@@ -297,6 +298,25 @@ async fn restore_receipts(
     Ok(Json(json!({ "restored": "receipts" })))
 }
 
+/// The reply is empty lines. The snapshot's files stay for as long as it is read.
+async fn pin_snapshot(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(snapshot): Path<u64>,
+) -> Result<Body, Refusal> {
+    caller
+        .require(Role::Admin, "back up")
+        .inspect_err(|error| gateway.audit(&caller, "backup", "").refused(error))?;
+    let pinned = gateway.coordinator.pin(&*gateway.coordinator.catalog.at(snapshot).await?);
+    Ok(Body::from_stream(async_stream::stream! {
+        let _pinned = pinned;
+        while !gateway.door.is_closing() {
+            yield Ok::<_, Infallible>("\n");
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }))
+}
+
 async fn segment_file(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
@@ -338,6 +358,9 @@ async fn metrics(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Aut
 async fn ready(State(gateway): State<Arc<Gateway>>) -> (StatusCode, &'static str) {
     if gateway.door.is_closing() {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n");
+    }
+    if gateway.coordinator.disk_fault().await.is_some() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "its disk has failed or does not answer\n");
     }
     match timeout(Duration::from_secs(2), gateway.coordinator.catalog.latest()).await {
         Ok(Ok(_)) => (StatusCode::OK, "ok\n"),

@@ -1,0 +1,136 @@
+//! Noticing that a node's disk has failed or stopped answering, while the node itself still answers.
+//!
+//! Another node cannot tell a stuck disk from a long queue of builds, so it would wait for ever. The node itself can: it knows
+//! how long each call to its disk has taken. While one is overdue it fails whatever would wait for the disk, and is then
+//! passed over like a node that is down.
+//!
+//! Libraries use the disk too, with calls that nobody can time. So whenever work takes long, or somebody asks, the node
+//! *probes* its disk: it writes and syncs a few bytes, under the same deadlines.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{DISK_FAILED, DISK_STUCK, Error, Result};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// Opening a segment reads only its footer.
+pub(crate) const OPENS_WITHIN: Duration = Duration::from_secs(10);
+/// Making a file may wait for the file system's journal.
+const CREATES_WITHIN: Duration = Duration::from_secs(20);
+/// Enough to write or check the largest segments, several at once, on a slow disk.
+pub(crate) const ENDS_WITHIN: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+pub(crate) const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// A disk that refuses does so at once. One that is slower is not waited for.
+const PROBE_TAKES: Duration = Duration::from_millis(100);
+
+/// When a call will be overdue, and a number to tell it from others.
+type Deadline = (Instant, u64);
+
+pub(crate) struct Disk {
+    pub node: String,
+    dir: PathBuf,
+    deadlines: Mutex<BTreeSet<Deadline>>,
+    /// The call that was last found overdue, and when that was first seen.
+    suspect: Mutex<Option<(Deadline, Instant)>>,
+    /// When the last probe began. Locked while one is under way.
+    probed: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// Of the last probe that ended.
+    failure: Mutex<Option<Error>>,
+}
+
+/// A call that is under way.
+pub(crate) struct Timed<'a>(&'a Disk, Deadline);
+
+impl Drop for Timed<'_> {
+    fn drop(&mut self) {
+        self.0.deadlines.lock().remove(&self.1);
+    }
+}
+
+impl Disk {
+    pub fn new(node: &str, dir: &Path) -> Arc<Self> {
+        let (deadlines, suspect, probed, failure) = Default::default();
+        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, suspect, probed, failure })
+    }
+
+    /// The disk is stuck if what this returns lives for longer.
+    pub fn time(&self, within: Duration) -> Timed<'_> {
+        let timed = Timed(self, (Instant::now() + within, rand::random()));
+        self.deadlines.lock().insert(timed.1);
+        timed
+    }
+
+    pub fn watch<T>(&self, within: Duration, call: impl FnOnce() -> T) -> T {
+        let _timed = self.time(within);
+        call()
+    }
+
+    /// For all work that may wait for the disk. The waiting must be done on another thread.
+    pub async fn unless_stuck<T>(self: &Arc<Self>, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.require_unstuck()?;
+        let watching = async {
+            let began = Instant::now();
+            loop {
+                sleep(LOOK_EVERY).await;
+                self.require_unstuck()?;
+                if began.elapsed() > PROBE_EVERY {
+                    self.probe_unless_within(PROBE_EVERY);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            stuck = watching => stuck,
+        }
+    }
+
+    /// What is wrong with the disk, by a probe of at most this age. A full disk is not at fault.
+    pub async fn fault(self: &Arc<Self>, age: Duration) -> Option<Error> {
+        self.probe_unless_within(age);
+        _ = timeout(PROBE_TAKES, self.probed.lock()).await;
+        self.require_unstuck().err().or_else(|| self.failure.lock().clone())
+    }
+
+    pub fn probe_unless_within(self: &Arc<Self>, age: Duration) {
+        let Ok(mut probed) = self.probed.clone().try_lock_owned() else { return };
+        if probed.is_some_and(|then| then.elapsed() < age) {
+            return;
+        }
+        let disk = self.clone();
+        tokio::task::spawn_blocking(move || {
+            *probed = Some(Instant::now());
+            let failure = disk.probe().err().filter(|error| error.code != "disk_full").map(|error| {
+                Error::transient(DISK_FAILED, format!("the disk of {} cannot be written: {error}", disk.node))
+            });
+            let before = std::mem::replace(&mut *disk.failure.lock(), failure.clone());
+            if let Some(error) = failure.filter(|_| before.is_none()) {
+                tracing::error!(%error, "the disk has failed");
+            }
+        });
+    }
+
+    fn probe(&self) -> Result<()> {
+        let mut file = self.watch(CREATES_WITHIN, || tempfile::tempfile_in(&self.dir))?;
+        Ok(self.watch(ENDS_WITHIN, move || file.write_all(b"probe").and_then(|()| file.sync_all()))?)
+    }
+
+    /// It takes two looks, since every call is overdue for a moment when the whole process has been paused.
+    fn require_unstuck(&self) -> Result<()> {
+        let now = Instant::now();
+        let Some(overdue) = self.deadlines.lock().first().copied().filter(|(due, _)| *due < now) else {
+            return Ok(());
+        };
+        let mut suspect = self.suspect.lock();
+        suspect.take_if(|(call, _)| *call != overdue);
+        if suspect.get_or_insert((overdue, now)).1.elapsed() < LOOK_EVERY {
+            return Ok(());
+        }
+        Err(Error::transient(DISK_STUCK, format!("the disk of {} does not answer", self.node)))
+    }
+}

@@ -1,0 +1,54 @@
+//! Asking a node whether it is there, and whether its disk is well.
+//!
+//! A new machine often gets the address of the one that it replaces, so an answer from an address says nothing of a node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::Coordinator;
+use crate::copies::with;
+use crate::disk::{Disk, PROBE_EVERY};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskHealth {
+    /// Of the oldest probe of the disk that will do.
+    pub age: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Health {
+    name: String,
+    pub disk_fault: Option<Error>,
+}
+
+impl Request for AskHealth {
+    const METHOD: &'static str = "ask_health";
+    type Reply = Health;
+}
+
+pub(crate) fn routes(router: Router, disk: &Arc<Disk>) -> Router {
+    router.call(with(disk, |disk, AskHealth { age }| async move {
+        Ok(Health { name: disk.node.clone(), disk_fault: disk.fault(age).await })
+    }))
+}
+
+pub(crate) fn not_at_its_address(name: &str) -> Error {
+    Error::transient("unreachable", format!("{name} is not at its address"))
+}
+
+impl Coordinator {
+    /// Fails unless the node of this name answers.
+    pub async fn health_of(&self, name: &str, address: &str) -> Result<Health> {
+        let health = self.call_unless_silent(name, address, &AskHealth { age: PROBE_EVERY }).await?;
+        if health.name == name { Ok(health) } else { Err(not_at_its_address(name)) }
+    }
+
+    /// What is wrong with this coordinator's own disk.
+    pub async fn disk_fault(&self) -> Option<Error> {
+        self.disk.fault(PROBE_EVERY).await
+    }
+}

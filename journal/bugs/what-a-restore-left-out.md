@@ -1,0 +1,14 @@
+# OA13, OA16: what a restore left out
+
+**How it showed.** A load that had been interrupted at its end counted twice after a restore. A restore that was broken off left a table without its retention, and could never bring the views.
+
+**Found by.** A model tester of the operator's tools.
+
+**Cause.** The note of a load's id is a staging table, which backups left out. A restore could not be resumed.
+
+**Fix.** A backup has each table's notes. A restore keeps a note of its own until it ends, and the same command then carries on past the tables that it has loaded.
+Without that note it would take a table that had since been changed for one that needs no restoring.
+
+**Test.** `test_a_long_load_that_was_interrupted_*` and `test_a_restore_that_was_broken_off_*` in tests/defects/test_backups.py.
+
+**Cost.** Two more changes for each restore.

@@ -1,0 +1,78 @@
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* A fault is on while the folder $FAULTS has a file named NODE.FAULT. Those of a disk are of the node's --data-dir. */
+static char node[256], folder[4096];
+
+__attribute__((constructor)) static void begin(int count, char **words) {
+    for (int at = 0; at < count; at++) {
+        sscanf(words[at], "--name=%255s", node);
+        sscanf(words[at], "--data-dir=%4095[^\n]", folder);
+    }
+}
+
+static int has(const char *fault) {
+    char path[4400];
+    int before = errno;
+    snprintf(path, sizeof path, "%s/%s.%s", getenv("FAULTS"), node, fault);
+    int found = *node && !syscall(SYS_faccessat, AT_FDCWD, path, F_OK);
+    errno = before;
+    return found;
+}
+
+static int on(const char *path, const char *fault) {
+    return *folder && !strncmp(path, folder, strlen(folder)) && has(fault);
+}
+
+static int on_open(int file, const char *fault) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && on(path, fault);
+}
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+#define FAIL(when, code) if (when) { errno = code; return -1; }
+
+int open64(const char *path, int flags, ...) {
+    va_list more;
+    va_start(more, flags);
+    int mode = va_arg(more, int), writes = flags & (O_WRONLY | O_RDWR | O_CREAT);
+    va_end(more);
+    while (writes && on(path, "frozen")) usleep(50000);
+    FAIL(writes && on(path, "read_only"), EROFS)
+    while (strstr(path, ".segment") && on(path, "stalled")) usleep(50000);
+    FAIL(!writes && strstr(path, ".segment") && on(path, "unreadable"), EIO)
+    return REAL(open64)(path, flags, mode);
+}
+
+int unlink(const char *path) { FAIL(on(path, "read_only") && !access(path, F_OK), EROFS) return REAL(unlink)(path); }
+int rename(const char *from, const char *to) { FAIL(on(to, "read_only"), EROFS) return REAL(rename)(from, to); }
+int mkdir(const char *path, mode_t mode) { FAIL(on(path, "read_only") && access(path, F_OK), EROFS) return REAL(mkdir)(path, mode); }
+
+static int is_segments(int file) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/segments");
+}
+
+int fsync(int file) {
+    while (on_open(file, "hanging")) usleep(50000);
+    if (on_open(file, "slow") && is_segments(file)) usleep(1500000);
+    return REAL(fsync)(file);
+}
+
+int connect(int socket, const struct sockaddr *to, socklen_t length) {
+    char fault[32];
+    snprintf(fault, sizeof fault, "cut-%d", ntohs(((struct sockaddr_in *)to)->sin_port));
+    FAIL(to->sa_family == AF_INET && has(fault), EHOSTUNREACH)
+    return REAL(connect)(socket, to, length);
+}

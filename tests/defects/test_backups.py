@@ -1,0 +1,151 @@
+"""Whatever was loaded can be backed up and restored."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY, eventually
+
+SMALL = "--workers 1 --partitions 1"
+
+
+def restored_copy(up, cluster, tmp_path):
+    cluster.run("backup", tmp_path / "backup")
+    other = up(SMALL)
+    other.run("restore", tmp_path / "backup")
+    return other
+
+
+@contextlib.contextmanager
+def held_at(step, cluster, *words, before=False):
+    """Runs a command through a proxy, until it sends a request with `step` in its path. The reply, or with `before` the request
+    itself, is held until the event that this gives is set. The command is killed at the end."""
+    is_reached, may_go_on, port = threading.Event(), threading.Event(), int(cluster.urls[0].rsplit(":", 1)[1])
+
+    def relay(source, sink, is_step, is_request):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                if is_request and step in data[:200]:
+                    is_step.set()
+                if is_request == before and is_step.is_set():
+                    is_reached.set()
+                    may_go_on.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                client = listener.accept()[0]
+                server, is_step = socket.create_connection(("127.0.0.1", port)), threading.Event()
+                for arguments in (client, server, is_step, True), (server, client, is_step, False):
+                    threading.Thread(target=relay, args=arguments, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, args=[listener], daemon=True).start()
+        variables = {"BALLPARK_URL": f"http://127.0.0.1:{listener.getsockname()[1]}", "BALLPARK_TOKEN": cluster.token}
+        with subprocess.Popen([BINARY, *words], env={**os.environ, **variables}, stdout=subprocess.DEVNULL) as command:
+            try:
+                assert is_reached.wait(60)
+                yield command, may_go_on
+            finally:
+                command.kill()
+
+
+def kill_after(step, cluster, *words):
+    with held_at(step, cluster, *words):
+        pass
+
+
+@pytest.mark.apart
+def test_a_backup_of_a_table_with_a_run_of_long_texts_can_be_restored(up, tmp_path):
+    cluster = up(SMALL)
+    with open(tmp_path / "documents.jsonl", "w") as file:
+        for n in range(260):
+            print(json.dumps({"customer": 7, "body": f"{n}" + "x" * 2_200_000}), file=file)
+        for n in range(200_000):
+            print(json.dumps({"customer": 1000 + n, "body": "short"}), file=file)
+    cluster.run("load", "documents", tmp_path / "documents.jsonl", "--shard-key", "customer")
+    (tmp_path / "documents.jsonl").unlink()
+    question = "SELECT COUNT(*), SUM(length(body)) FROM documents"
+    answer = cluster.sql(question)
+
+    assert restored_copy(up, cluster, tmp_path).sql(question) == answer
+
+
+def test_a_backup_passes_over_a_coordinator_that_is_silent(up, tmp_path):
+    cluster = up("--workers 2 --coordinators 2")
+    cluster.load("t", "SELECT i AS id FROM range(600000) r(i)", "--shard-key id")
+    cluster.pause("coordinator-1")
+    for attempt in range(8):
+        cluster.run("backup", tmp_path / f"backup-{attempt}", timeout=40)
+
+
+def test_a_backup_with_no_address_says_which_cluster_it_is_of(up, tmp_path):
+    variables = {name: value for name, value in os.environ.items() if name not in ("BALLPARK_URL", "BALLPARK_TOKEN")}
+    variables["BALLPARK_HOME"] = str(tmp_path / "home")
+    done = subprocess.run(
+        [BINARY, "backup", tmp_path / "backup"], env=variables, capture_output=True, check=False, text=True
+    )
+    if (tmp_path / "home/cluster.json").exists():
+        subprocess.run([BINARY, "cluster", "down", "--dir", tmp_path / "home"], capture_output=True, check=False)
+    assert done.returncode != 0 and "embedded" in done.stderr, done.stdout
+
+
+def test_a_long_load_that_was_interrupted_at_its_end_counts_once_after_a_restore(up, tmp_path):
+    cluster = up(SMALL)
+    (tmp_path / "files").mkdir()
+    for n in range(3):
+        cluster.duckdb.execute(
+            f"COPY (SELECT hash(i, {n}) AS h FROM range(200000) r(i)) TO '{tmp_path}/files/{n}.parquet'"
+        )
+    load = ["load", "t", str(tmp_path / "files"), "--checkpoint-every", "1"]
+    kill_after(b"/publish", cluster, *load)
+
+    for each in cluster, restored_copy(up, cluster, tmp_path):
+        each.run(*load)
+        assert each.sql("SELECT COUNT(*) FROM t") == [[600000]]
+
+
+def test_a_backup_waits_for_a_listing_that_takes_long(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+    with held_at(b"/v1/backup ", cluster, "backup", tmp_path / "backup") as (command, may_go_on):
+        time.sleep(12)
+        may_go_on.set()
+        assert command.wait(60) == 0
+
+
+def test_a_backup_keeps_its_snapshot_for_longer_than_the_history(up, tmp_path):
+    cluster = up(f"{SMALL} --coordinator-flag=--history-seconds=2")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+    (file,) = Path(cluster.nodes["worker-0"]["data_dir"]).glob("segments/*.segment")
+    with held_at(file.stem.encode(), cluster, "backup", tmp_path / "backup", before=True) as (command, may_go_on):
+        cluster.sql("DROP TABLE t")
+        time.sleep(15)
+        may_go_on.set()
+        assert command.wait(60) == 0
+    assert (tmp_path / "backup/segments" / file.name).exists()
+    eventually(lambda: not file.exists())
+
+
+def test_a_restore_that_was_broken_off_is_finished_by_running_it_again(up, tmp_path):
+    cluster, other = up(SMALL), up(SMALL)
+    cluster.sql("CREATE TABLE visits WITH (time_column = day) AS SELECT DATE '2026-01-01' AS day")
+    cluster.sql("ALTER TABLE visits SET (retention = '90 days')")
+    cluster.sql("CREATE TABLE zones AS SELECT 1 AS id")
+    cluster.sql("CREATE VIEW pairs AS SELECT * FROM visits, zones")
+    cluster.run("backup", folder := tmp_path / "backup")
+    kill_after(b"/visits/load", other, "restore", folder)
+
+    other.run("restore", folder)
+    for question in "DESCRIBE visits", "SELECT * FROM pairs":
+        assert other.sql(question) == cluster.sql(question)
+    assert "loading" not in other.run("status").stdout
+    assert "already exists" in other.run("restore", folder, check=False).stderr
