@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, eventually
+from test_replacements import run_worker
 
 SMALL = "--workers 1 --partitions 1"
 
@@ -149,3 +150,40 @@ def test_a_restore_that_was_broken_off_is_finished_by_running_it_again(up, tmp_p
         assert other.sql(question) == cluster.sql(question)
     assert "loading" not in other.run("status").stdout
     assert "already exists" in other.run("restore", folder, check=False).stderr
+
+
+def test_what_a_failed_backup_left_is_removed_before_more_is_fetched(up, tmp_path):
+    cluster, folder = up(SMALL), tmp_path / "backup"
+    cluster.sql("CREATE TABLE earlier AS SELECT 1 AS id")
+    cluster.run("backup", folder)
+    (earlier,) = (folder / "segments").iterdir()
+    left = earlier.with_stem("".join("1" if letter.isalnum() else letter for letter in earlier.stem))
+    left.write_bytes(earlier.read_bytes())
+    cluster.sql("DROP TABLE earlier")
+    cluster.sql("CREATE TABLE later AS SELECT 2 AS id")
+    files = Path(cluster.nodes["worker-0"]["data_dir"]).glob("segments/*.segment")
+    (later,) = (file.stem for file in files if file.name != earlier.name)
+    with held_at(later.encode(), cluster, "backup", folder):
+        assert earlier.exists() and not left.exists()
+
+
+def test_no_worker_starts_on_a_backup(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.run("backup", folder := tmp_path / "backup")
+    assert "holds a backup" in run_worker(cluster, "extra", folder).stderr
+
+
+def test_the_time_limits_of_a_backup_do_not_bind_its_restore(up, tmp_path):
+    cluster, other = up(SMALL), up(SMALL)
+    cluster.sql("CREATE TABLE visits AS SELECT 1 AS id")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '77s'")
+    cluster.run("backup", folder := tmp_path / "backup")
+
+    def settings():
+        return json.load(other.http("GET", "/v1/backup"))["access"]["settings"]
+
+    with held_at(b"/visits/load", other, "restore", folder) as (command, may_go_on):
+        assert not settings()
+        may_go_on.set()
+        assert command.wait(60) == 0
+    assert [value for _, _, value in settings()] == [77]

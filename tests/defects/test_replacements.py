@@ -102,3 +102,17 @@ def test_a_coordinator_that_was_retired_while_paused_stops(up):
     cluster.resume("coordinator-1")
     eventually(lambda: not cluster.alive("coordinator-1"), seconds=30)
     assert "has been retired" in cluster.log("coordinator-1")
+
+
+def run_worker(cluster, name, folder):
+    """For one that is expected to be refused."""
+    flags = [f"--name={name}", "--host=extra", f"--data-dir={folder}", "--listen=127.0.0.1:0"]
+    flags += [f"--credentials={cluster.dir}/credentials", f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}"]
+    return cluster.run("worker", *flags, check=False, timeout=30)
+
+
+def test_a_new_worker_does_not_put_out_a_running_one_of_its_name(up, tmp_path):
+    cluster = up("--workers 1 --partitions 1")
+    cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
+    assert "is running at" in run_worker(cluster, "worker-0", tmp_path / "new").stderr
+    cluster.check("SELECT SUM(id % 7) FROM t", seconds=30)

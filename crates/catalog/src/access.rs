@@ -86,6 +86,18 @@ pub struct BackedUpAccess {
 }
 
 impl BackedUpAccess {
+    /// Returns them as a part that changes nothing else when it is restored.
+    pub fn take_time_limits(&mut self) -> Option<Self> {
+        let settings = Vec::from_iter(self.settings.extract_if(.., |it| it.1 == Setting::StatementTimeout));
+        let (readers, saved) = Default::default();
+        (!settings.is_empty()).then(|| Self {
+            default_readers: [PUBLIC.into()].into(),
+            readers,
+            settings,
+            saved,
+        })
+    }
+
     /// The names that are closed, whether or not anything bears them, each with its readers.
     pub fn closed(&self) -> impl Iterator<Item = (&String, &Grantees)> {
         self.readers.iter().filter(|(_, readers)| !readers.contains(PUBLIC))

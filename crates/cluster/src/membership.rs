@@ -65,11 +65,28 @@ impl Coordinator {
             self.meet(&join).await?;
             self.until_caught_up().await;
         }
+        self.require_free_name(&join.worker).await?;
         // However long the request has waited, the worker must still be where it says.
         self.meet(&join).await?;
         let version = self.commit_join(join.worker).await?;
         self.offer_to_witnesses(version).await;
         Ok(self.catalog.cluster())
+    }
+
+    /// A worker that joins with another disk strikes out the copies of its name, so whoever has those must have stopped.
+    async fn require_free_name(&self, newcomer: &Worker) -> Result<()> {
+        let snapshot = self.catalog.known();
+        if let Some(known) = snapshot.workers.get(&newcomer.name)
+            && known.disk != newcomer.disk
+            && known.address != newcomer.address
+            && self.disk_of(known).await.is_ok_and(|disk| disk == known.disk)
+        {
+            let Worker { name, address, .. } = known;
+            let message =
+                format!("a worker called {name} is running at {address}; stop it, or choose another --name");
+            return Err(Error::user("bad_settings", message));
+        }
+        Ok(())
     }
 
     /// Returns a version that has the worker.

@@ -19,7 +19,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name, staging_name,
+    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
+    staging_name,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
@@ -38,7 +39,7 @@ use super::connection::{Client, GLANCE, RETRY_PAUSE, send};
 use super::digits::thousands;
 use super::upload::{Load, Source, naming_files};
 
-const LIST_FILE: &str = "backup.json";
+const LIST_FILE: &str = Backup::LIST_FILE;
 /// A field of the list, which covers all its others. Earlier releases did not write it.
 const CHECKSUM: &str = "checksum";
 const LOCK_FILE: &str = "backup.lock";
@@ -75,7 +76,9 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
                 format!("{} has {what}; choose another", dir.display()),
             ));
         }
-        let ids = backup.tables.iter().map(segment_ids).collect::<Result<Vec<_>>>()?.concat();
+        let ids = all_segment_ids([&backup])?;
+        // What a backup that failed has left may be all that fills the disk.
+        keep_only(&store, all_segment_ids(earlier.iter().chain([&backup]))?)?;
         let copied = tokio::select! {
             copied = copy_all(client, backup.snapshot, &ids, &store, &mut sound) => copied,
             never = pin(client, backup.snapshot) => match never {},
@@ -96,15 +99,20 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     list.persist(dir.join(LIST_FILE)).map_err(|failed| failed.error)?;
     File::open(dir)?.sync_all()?;
 
-    let listed: HashSet<_> = ids.into_iter().collect();
-    store
-        .list()?
-        .iter()
-        .filter(|kept| !listed.contains(&kept.id))
-        .try_for_each(|old| store.remove(old.id))?;
+    keep_only(&store, ids)?;
     let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
     println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
     Ok(())
+}
+
+fn all_segment_ids<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Result<Vec<SegmentId>> {
+    let tables = backups.into_iter().flat_map(|backup| &backup.tables);
+    Ok(tables.map(segment_ids).collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn keep_only(store: &Store, ids: Vec<SegmentId>) -> Result<()> {
+    let listed: HashSet<_> = ids.into_iter().collect();
+    store.list()?.iter().filter(|kept| !listed.contains(&kept.id)).try_for_each(|old| store.remove(old.id))
 }
 
 /// A backup removes the files that its own list does not name, so nothing else may use the folder meanwhile.
@@ -141,7 +149,7 @@ fn lock_to_read(dir: &Path) -> Result<Option<File>> {
 async fn pin(client: &Client, snapshot: u64) -> Infallible {
     loop {
         let coordinator = client.choose_alive(GLANCE).await;
-        let request = client.request(coordinator, Method::GET, &["backup", &snapshot.to_string()]);
+        let request = client.request(coordinator, Method::GET, &["pins", &snapshot.to_string()]);
         let holding = async {
             let mut reply = send(coordinator, request).await?;
             while let Ok(Some(_)) = reply.chunk().await {}
@@ -160,7 +168,7 @@ async fn copy_all(
     store: &Arc<Store>,
     sound: &mut HashSet<SegmentId>,
 ) -> Result<()> {
-    let mut ids = Vec::from_iter(ids.iter().copied().filter(|id| !sound.contains(id)));
+    let mut ids = Vec::from_iter(ids.iter().copied().filter(|&id| !(sound.contains(&id) && store.keeps(id))));
     ids.sort_by_cached_key(|&id| store.keeps(id));
     let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
     let copy = async |id| copy(client, snapshot, id, store.clone()).await.map(|()| id);
@@ -212,7 +220,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         admins_views,
         projections,
         mut closed,
-        access,
+        mut access,
         starts,
         cluster,
         snapshot,
@@ -260,7 +268,8 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
     tables.sort_by_key(|table| !may_have_own(&table.definition.name));
-    let progress = Unfinished::of((cluster, snapshot, &names));
+    let time_limits = names.is_empty().then(|| access.take_time_limits()).flatten();
+    let progress = Unfinished::of((cluster, snapshot, &names), time_limits);
     let (is_resumed, mut are_in) = (progress.is_noted(client).await?, HashSet::new());
     for table in &tables {
         let name = &table.definition.name;
@@ -333,7 +342,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     }
     for (name, rest) in projections {
         match client.execute(format!("CREATE PROJECTION IF NOT EXISTS {} {rest}", quoted(&name))).await {
-            Err(error) if !error.is_transient() => {
+            Err(error) if is_broken(&error) => {
                 eprintln!(
                     "warning: the projection {}",
                     super::printable_lines(format!("{name} is not restored: {error}"))
@@ -374,13 +383,15 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
 /// An empty staging table, which tells a restore that was broken off from one that ended and is being repeated by mistake.
 struct Unfinished {
     key: String,
+    /// They come last, or they would stop the restore's own statements.
+    time_limits: Option<BackedUpAccess>,
 }
 
 impl Unfinished {
     const TABLE: &str = "unfinished restore";
 
-    fn of(command: impl std::fmt::Debug) -> Self {
-        Self { key: format!("{:012x} end", xxh3_64(format!("{command:?}").as_bytes()) >> 16) }
+    fn of(command: impl std::fmt::Debug, time_limits: Option<BackedUpAccess>) -> Self {
+        Self { key: format!("{:012x} end", xxh3_64(format!("{command:?}").as_bytes()) >> 16), time_limits }
     }
 
     async fn is_noted(&self, client: &Client) -> Result<bool> {
@@ -393,10 +404,24 @@ impl Unfinished {
     }
 
     async fn end(self, client: &Client) -> Result<()> {
-        client
-            .execute(format!("DROP TABLE IF EXISTS {}", quoted(&staging_name(Self::TABLE, &self.key))))
-            .await
+        if let Some(limits) = &self.time_limits {
+            client.put(&["access"], limits).await?;
+        }
+        let statement = format!("DROP TABLE IF EXISTS {}", quoted(&staging_name(Self::TABLE, &self.key)));
+        match client.execute(statement.clone()).await {
+            Err(error) if error.code == "timeout" => {
+                eprintln!("warning: all is restored; finish with {statement}")
+            }
+            dropped => dropped?,
+        }
+        Ok(())
     }
+}
+
+/// Whether running the restore again would not help the view or projection.
+fn is_broken(error: &Error) -> bool {
+    !error.is_transient()
+        && !["timeout", "cancelled", ballpark_memory::OUT_OF_MEMORY].contains(&error.code.as_str())
 }
 
 async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -> Result<()> {
@@ -483,7 +508,7 @@ async fn restore_views(
             let verb = if held.contains(name) { "CREATE OR REPLACE" } else { "CREATE" };
             let statement = format!("{author}{verb} VIEW {} AS {}", quoted(name), Origin::ensure_in(sql));
             match client.execute(statement).await {
-                Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
+                Err(error) if is_broken(&error) => refused.push(((name.clone(), sql.clone()), error)),
                 outcome => outcome.map(|()| made.push(name.clone()))?,
             }
         }

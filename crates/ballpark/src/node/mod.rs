@@ -108,6 +108,11 @@ fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 /// Keeps other nodes out of the folder for as long as the file is open.
 fn occupy(dir: &Path) -> Result<File> {
+    // It looks like a new worker's, and the sweep would take all its files for orphans.
+    if dir.join(ballpark_cluster::Backup::LIST_FILE).exists() {
+        let advice = "give the node a folder of its own, and run `ballpark restore`";
+        return Err(Error::user("bad_settings", format!("{} holds a backup; {advice}", dir.display())));
+    }
     let open = || create_synced_folder(dir).and_then(|()| File::open(dir));
     let folder = open().map_err(|error| Error::from(error).during(format!("opening {}", dir.display())))?;
     let taken = |_| Error::user("bad_settings", format!("another node is using {}", dir.display()));

@@ -92,6 +92,7 @@ pub struct ViewsToRestore {
 impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
+    pub const LIST_FILE: &str = "backup.json";
     pub const FORMAT: u32 = 9;
 
     /// Whether the load with this id restores a table. A command that sends no receipts uses the bare prefix, and is refused.

@@ -374,6 +374,11 @@ impl Coordinator {
         self.reconfigure_replicas(away_after).await.and(mirrored)
     }
 
+    /// The identity of the disk with which this worker is running at its address.
+    pub(crate) async fn disk_of(&self, worker: &Worker) -> Result<String> {
+        Ok(self.order(worker, ReadMirror { after: u64::MAX }).await?.1)
+    }
+
     /// Gives up as soon as the worker is silent: another can answer for it.
     async fn order<T>(&self, worker: &Worker, order: T) -> Result<<ToWorker<T> as Request>::Reply>
     where

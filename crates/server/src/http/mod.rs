@@ -54,7 +54,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/partitions/{count}", put(grow))
         .route("/v1/backup", get(backup))
-        .route("/v1/backup/{snapshot}", get(pin_snapshot))
+        .route("/v1/pins/{snapshot}", get(pin_snapshot))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
