@@ -346,6 +346,12 @@ impl Catalog {
         must_be_confirmed: bool,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
+        if change.only_adds() && self.log.is_nearly_full().await {
+            return Err(Error::transient(
+                "disk_full",
+                "the catalog's disk is full; free some space, or drop a table",
+            ));
+        }
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;

@@ -40,7 +40,9 @@ impl Spare {
     pub fn lend(&self, bytes: usize, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         loop {
             match write() {
-                Err(error) if error.kind() == ErrorKind::StorageFull && self.release(bytes as u64) => {}
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+                        && self.release(bytes as u64) => {}
                 outcome => return outcome,
             }
         }

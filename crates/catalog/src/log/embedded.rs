@@ -147,6 +147,14 @@ impl Log for Embedded {
         .await
     }
 
+    async fn is_nearly_full(&self) -> bool {
+        let look = |log: &Self| {
+            log.restock();
+            Ok(fs::metadata(log.entries.spare().0)?.len() < SPARE_BYTES * 3 / 4)
+        };
+        self.written.load(Relaxed) >= RESTOCK_AFTER && self.on_disk(look).await.unwrap_or(false)
+    }
+
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
         let record = record.to_vec();
         self.on_disk(move |log| {

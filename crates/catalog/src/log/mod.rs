@@ -26,6 +26,11 @@ pub trait Log: Send + Sync {
     /// A log that ended before `version` then ends at it.
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()>;
 
+    /// Whether its disk is full, and only the room is left that freeing it takes.
+    async fn is_nearly_full(&self) -> bool {
+        false
+    }
+
     /// Whether enough of its members show signs of life within that time. If so, a slow read is worth waiting for.
     async fn is_in_sight(&self, _within: Duration) -> bool {
         true

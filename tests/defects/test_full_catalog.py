@@ -1,0 +1,44 @@
+"""A full disk under the embedded catalog alone."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import BINARY, Cluster, Refused
+
+
+def insert(cluster):
+    try:
+        return str(cluster.last("INSERT INTO t VALUES (1)").get("error") or "")
+    except Refused as refusal:
+        return refusal.body
+
+
+def load_until_refused(folder):
+    disk = Path(folder) / "cluster/catalog"
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "small", disk], check=True)
+    cluster = Cluster(folder, "--workers 1 --partitions 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+    with contextlib.suppress(OSError), open(disk / "filler", "ab", 0) as filler:
+        while True:
+            filler.write(bytes(4096))
+    rows = 1
+    while not (error := insert(cluster)):
+        rows += 1
+    assert "disk_full" in error
+    cluster.manage("restart")
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[rows]]
+    cluster.sql("DROP TABLE t")
+    (disk / "filler").unlink()
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+
+
+def test_loads_leave_the_room_that_a_restart_and_a_drop_need(tmp_path):
+    """In namespaces of its own: for the disk, and so that no process is left whatever happens."""
+    script = f"from test_full_catalog import *; load_until_refused({str(tmp_path)!r})"
+    alone = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
+    variables = {**os.environ, "BALLPARK_BINARY": BINARY, "PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([*alone, sys.executable, "-c", script], env=variables, timeout=240, check=True)
