@@ -11,3 +11,5 @@
 **Test.** tests/defects/test_sources.py.
 
 **Cost.** That client does not shuffle the addresses of a store's name, as the library's did. It was not timed against a real store.
+
+**A twin.** The first tester's lead held: files that Spark's streaming sink had not committed were loaded. `list/spark.rs` reads its log. The test writes that log itself, and no real Spark was tried.

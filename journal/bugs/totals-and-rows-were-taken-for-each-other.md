@@ -12,3 +12,6 @@ Summing every file on a thread of its own took two fifths more processor time wh
 **Test.** tests/defects/test_totals.py.
 
 **Cost.** `--totals skip` reads the files twice. Each field of each row gets a glance, where four did. An unlabelled subtotal of one row, or of a few that come to at most 100, still loads as data, since that happens by chance.
+
+**A first attempt refused too much.** Of 2,000 random tables with values such as `total` and `sum` beside small numbers, it refused 47 that had loaded. So a word that its group has too is a value,
+and a bare label with a number before it needs every amount to add up.

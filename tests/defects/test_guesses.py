@@ -265,3 +265,19 @@ def test_a_page_under_a_blank_line_is_no_csv(up, tmp_path):
 def test_a_column_that_is_named_text_shows_no_decimal_point(up):
     text = "pos;kg\n1.1;1.234\n1.2;2.345\n"
     assert "--decimal" in refusal(up(SMALL), "load", "t", "-", "--type", "pos=VARCHAR", input=text)
+
+
+@pytest.mark.parametrize("above", ['Our carriers\n""\n', "# Exported: today\n# Source: ERP\n"])
+def test_what_may_stand_above_a_list_of_one_column_is_refused(up, tmp_path, above):
+    cluster, file = up(SMALL), write(tmp_path / "a.csv", above + "name\nAlder\nBirch\n")
+    assert "--skip-lines 2" in refusal(cluster, "load", "t", file)
+    cluster.run("load", "t", file, "--skip-lines", "2")
+    assert cluster.sql("SELECT name FROM t ORDER BY 1") == [["Alder"], ["Birch"]]
+
+
+def test_ditto_marks_join_no_rows(up):
+    cluster, typed = up(SMALL), 'kg\tcarrier\tlane\n1\tAlder\tOslo\n2\t"\tRome\n3\t"\tBern\n'
+    assert "--no-quotes" in refusal(cluster, "load", "t", "-", input=typed)
+    for flags, rows in [(["--no-quotes"], 3), (["--format", "csv"], 2)]:
+        cluster.run("load", "t", "-", "--replace", *flags, input=typed)
+        assert value(cluster, "SELECT COUNT(*) FROM t") == rows

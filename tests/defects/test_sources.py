@@ -204,3 +204,12 @@ def test_W26_a_repeat_is_not_told_that_nothing_was_loaded_once_its_table_is_clos
     with pytest.raises(Refused, match="load job went into t") as refused:
         cluster.http("POST", path, rows, cluster.tokens["loader"])
     assert "payroll" not in str(refused.value)
+
+
+def test_CB25_a_copy_of_a_file_is_not_kept_under_a_condition_on_the_time(embedded, tmp_path):
+    write(tmp_path / "a.csv", "today\n2999-01-01\n")
+    count = """SELECT COUNT(*) FROM read_csv('a.csv', "where" = 'today > {}')"""
+    assert embedded(count.format("DATE ''2026-01-01''")) == [[1]]
+    for clock in ("now()", "CURRENT_DATE"):
+        assert embedded(count.format(clock)) is None
+        assert embedded(f"SELECT COUNT(*) FROM 'a.csv' WHERE today > {clock}") == [[1]]

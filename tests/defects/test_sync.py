@@ -382,3 +382,13 @@ def test_a_sync_in_one_part_clears_away_the_parts_of_one_that_failed(up, tmp_pat
     torn.unlink()
     cluster.run("sync", "t", large.parent)
     assert [it["name"] for it in json.load(cluster.http("GET", "/v1/status"))["tables"]] == ["t"]
+
+
+def test_a_file_of_sparks_streaming_sink_counts_once_it_is_committed(up, tmp_path):
+    cluster, folder = up(SMALL), tmp_path / "sink"
+    files = [write(folder / f"part-{kg}.parquet", pa.table({"kg": [kg]})) for kg in (1, 10, 100)]
+    for log, committed, wanted in [("8", files[:1], 1), ("9.compact", files[:2], 11)]:
+        entries = [json.dumps({"path": file.as_uri(), "action": "add"}) for file in committed]
+        write(folder / "_spark_metadata" / log, "\n".join(["v1", *entries]))
+        assert "not committed" in cluster.run("sync", "t", folder).stdout
+        assert value(cluster, "SELECT SUM(kg) FROM t") == wanted

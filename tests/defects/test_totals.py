@@ -140,7 +140,14 @@ def test_a_carrier_with_one_amount_that_adds_up_is_not_dropped(cluster):
     assert "--totals keep" in refusal(cluster, "load", "t", "-", "--totals", "skip", input=text)
 
 
-def test_a_word_for_totals_may_be_an_ordinary_value(cluster):
-    text = "id,refund,eur\n1,total,10\n2,total,10\n3,partial,20\n4,total,15\n"
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,refund,eur\n1,total,10\n2,total,10\n3,partial,20\n4,total,15\n",
+        "id,eclipse\n1,partial\n2,partial\n3,total\n4,partial\n",
+        "eur,refund\n50,partial\n50,total\n70,partial\n50,total\n",
+    ],
+)
+def test_a_word_for_totals_may_be_an_ordinary_value(cluster, text):
     cluster.run("load", "t", "-", input=text)
     assert value(cluster, "SELECT COUNT(*) FROM t") == 4

@@ -129,6 +129,13 @@ impl Object {
     }
 }
 
+pub fn read_whole(file: &File) -> Result<Vec<u8>> {
+    let (object, mut bytes) = (Object::open(file, READING_BLOCK)?, Vec::new());
+    let failed = |error| object.failure.get().cloned().unwrap_or_else(|| bad_file(error));
+    object.reader(0).read_to_end(&mut bytes).map_err(failed)?;
+    Ok(bytes)
+}
+
 /// A program can set the time at which a file was modified, but not the time at which it was last changed in any way.
 pub fn local_version(metadata: &std::fs::Metadata) -> String {
     let modified = metadata.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());

@@ -250,6 +250,13 @@ impl Files {
         let Flags { reading } = Flags::try_parse_from(flags).map_err(|error| {
             bad_call(error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "))
         })?;
+        if reading.filter.as_deref().is_some_and(reads_the_clock) {
+            let why = "a file's rows are kept for next time, so they cannot be chosen by the current time";
+            return Err(Error::user(
+                "unsupported",
+                format!("{why}; put that condition in the query's WHERE"),
+            ));
+        }
         let absolute = std::path::absolute(pattern)?;
         // As in a load, a folder that is there means itself, whatever is in its name.
         let (whole, folder) = (absolute.to_string_lossy(), absolute.ancestors().find(|it| it.is_dir()));
@@ -329,6 +336,18 @@ impl Files {
         }
         Ok(table)
     }
+}
+
+fn reads_the_clock(condition: &str) -> bool {
+    const CLOCKS: [&str; 5] = ["now", "today", "current_date", "current_time", "current_timestamp"];
+    let Ok(statement) = ballpark_sql::as_written(&format!("SELECT ({condition}\n)")) else { return false };
+    let found = ast::visit_expressions(&statement, |expr| match expr {
+        Expr::Function(call) if CLOCKS.contains(&call.name.to_string().to_lowercase().trim_matches('"')) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
 /// The last part of the path that begins with a name.

@@ -10,7 +10,7 @@ use ballpark_error::Result;
 use itertools::Itertools;
 
 use super::folder::{self, Found};
-use super::{File, delta, iceberg, parent};
+use super::{File, delta, iceberg, name_of, parent};
 use crate::store::{if_readable, is_remote};
 use crate::{bad_file, table_file};
 
@@ -86,8 +86,4 @@ fn likely_roots(place: &str) -> impl Iterator<Item = &str> {
 
 fn folders_above(place: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(parent(place), |folder| parent(folder))
-}
-
-fn name_of(place: &str) -> &str {
-    place.rsplit('/').next().unwrap_or_default()
 }

@@ -73,12 +73,13 @@ fn is_folder(place: &str) -> Result<bool> {
 
 /// The files under a folder that match the pattern, or lie in a folder that does. As in Spark and Hive, a name that starts
 /// with `_` or `.` is that of a marker or of unfinished work, unless it is a partition's folder. Any folder that is seen to
-/// have the log of a table is added to `logged`.
+/// have the log of a table is added to `logged`, and any with that of Spark's streaming sink to `sinks`.
 pub fn matching(
     folder: &str,
     pattern: Option<&str>,
     notes: &mut Vec<String>,
     logged: &mut HashSet<String>,
+    sinks: &mut HashSet<String>,
 ) -> Result<Vec<File>> {
     let bad_pattern = |error| bad_file(format!("this is no pattern ({error})"));
     let pattern = pattern.map(Pattern::new).transpose().map_err(bad_pattern)?;
@@ -87,13 +88,15 @@ pub fn matching(
         let parts = pattern.iter().flat_map(|it| it.as_str().split('/')).take_while(|part| *part != "**");
         parts
             .zip(path[folder.len() + 1..].split('/'))
+            .take_while(|(_, name)| *name != "_spark_metadata")
             .all(|(part, name)| Pattern::new(part).is_ok_and(|it| it.matches(name)))
     };
     let below = |file: &File| file.place[folder.len() + 1..].to_owned();
     let all = under(folder, &may_lead_to_match)?;
-    for log in ["/_delta_log/", "/.hoodie/"] {
-        logged.extend(all.iter().filter_map(|file| Some(file.place.split_once(log)?.0.into())));
-    }
+    let folders_with =
+        |log: &'static str| all.iter().filter_map(move |file| Some(file.place.split_once(log)?.0.to_owned()));
+    logged.extend(folders_with("/_delta_log/").chain(folders_with("/.hoodie/")));
+    sinks.extend(folders_with("/_spark_metadata/"));
     let (mut files, passed_over): (Vec<_>, Vec<_>) = all
         .into_iter()
         .filter(|file| matches(pattern.as_ref(), &below(file)))

@@ -4,6 +4,7 @@ mod delta;
 mod enclosing;
 mod folder;
 mod iceberg;
+mod spark;
 mod stream;
 mod version;
 
@@ -85,6 +86,8 @@ pub struct Listing {
     searched: Vec<(String, Option<String>)>,
     /// The folders under those that were seen to have the log of a table.
     logged: HashSet<String>,
+    /// The same for Spark's streaming sink, until their files have been sifted.
+    sinks: HashSet<String>,
     /// Files without a name, which last for as long as they are open.
     copies: Vec<std::fs::File>,
 }
@@ -206,7 +209,13 @@ impl Listing {
     }
 
     fn search(&mut self, folder: String, pattern: Option<String>) -> Result<Vec<File>> {
-        let files = folder::matching(&folder, pattern.as_deref(), &mut self.notes, &mut self.logged)?;
+        let files = folder::matching(
+            &folder,
+            pattern.as_deref(),
+            &mut self.notes,
+            &mut self.logged,
+            &mut self.sinks,
+        )?;
         self.searched.push((folder, pattern));
         Ok(files)
     }
@@ -254,6 +263,9 @@ impl Listing {
         };
         if options.format.is_none() {
             enclosing::require_no_table(&files, place, &self.logged)?;
+            self.sinks
+                .drain()
+                .try_for_each(|sink| spark::keep_committed(&sink, &mut files, &mut self.notes))?;
         }
         if !options.ignore_folders {
             files.iter_mut().try_for_each(name_constants)?;
@@ -278,6 +290,10 @@ fn require_same_store(table: &str, named: &str) -> Result<()> {
 
 fn without_scheme(place: &str) -> &str {
     place.split_once("://").map_or(place, |(_, rest)| rest)
+}
+
+fn name_of(place: &str) -> &str {
+    place.rsplit('/').next().unwrap_or_default()
 }
 
 fn parent(place: &str) -> Option<&str> {

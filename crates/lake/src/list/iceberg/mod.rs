@@ -22,7 +22,7 @@ use self::schema::id_of;
 use super::folder::{self, Found};
 use super::{File, Listing, STAMP_MARK, parent, require_same_store};
 use crate::bad_file;
-use crate::object::{Object, READING_BLOCK};
+use crate::object::read_whole;
 use crate::odd_keys::is_odd;
 use crate::store::canonical;
 
@@ -194,11 +194,7 @@ fn read(location: &str) -> Result<Vec<u8>> {
     let Found::File(file) = folder::find(plain(location)).map_err(|error| error.during(location))? else {
         return Err(unreadable(format!("{location} is missing")));
     };
-    let mut bytes = Vec::new();
-    let object = Object::open(&file, READING_BLOCK)?;
-    let failed = |error| object.failure.get().cloned().unwrap_or_else(|| unreadable(error));
-    object.reader(0).read_to_end(&mut bytes).map_err(failed)?;
-    Ok(bytes)
+    read_whole(&file)
 }
 
 /// Avro allows only ASCII in a field's name, but Iceberg's writers keep any letter of a partition column's.

@@ -11,6 +11,8 @@ use crate::{Options, Reading, bad_file};
 
 const DELIMITERS: [u8; 4] = *b"|;\t,";
 const SAMPLED_ROWS: usize = 200;
+/// Above a list of one column.
+const MOST_TITLE_ROWS: usize = 3;
 
 pub struct Layout {
     pub dialect: Dialect,
@@ -124,17 +126,28 @@ impl Sample {
         widths.counts().into_iter().map(|(width, rows)| (rows, width)).max()
     }
 
-    /// For a file of one column, in which an empty line under the first may as well be a NULL.
+    /// For a file of one column, in which a title may as well be the header, and an empty line a NULL.
     fn require_no_title(&self, start: &[u8], reading: &Reading) -> Result<()> {
-        let [first, second, third, ..] = &self.rows[..] else { return Ok(()) };
-        let is_settled = reading.options.text.skip_lines.is_some()
-            || reading.options.header == Some(false)
-            || reading.names(first.cell(0));
-        let stands_apart = second.follows_empty_line && !third.follows_empty_line;
-        if is_settled || !stands_apart || !first.cell(0).contains(' ') || is_number_or_date(second.cell(0)) {
+        let (rows, options) = (&self.rows, &reading.options);
+        let Some(first) = rows.first().map(|row| row.cell(0)).filter(|it| it.contains(' ')) else {
+            return Ok(());
+        };
+        if options.text.skip_lines.is_some() || options.header == Some(false) || reading.names(first) {
             return Ok(());
         }
-        Err(self.maybe_title(start, 1))
+        let follows_gap = |at: usize| rows[at].follows_empty_line || rows[at - 1].is_blank();
+        let mut gaps = (1..rows.len()).filter(|&at| !rows[at].is_blank() && follows_gap(at));
+        let below_gap = gaps.next().filter(|&at| at <= MOST_TITLE_ROWS && gaps.next().is_none());
+        let comments = rows.iter().take_while(|row| row.cell(0).starts_with("# ")).count();
+        let has_prose_above = |at: usize| rows[..at].iter().flat_map(Row::filled).all(|it| it.contains(' '));
+        match below_gap.or((comments > 0).then_some(comments)) {
+            Some(at)
+                if at + 1 < rows.len() && !is_number_or_date(rows[at].cell(0)) && has_prose_above(at) =>
+            {
+                Err(self.maybe_title(start, at))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn maybe_title(&self, start: &[u8], header: usize) -> Error {

@@ -67,11 +67,23 @@ impl Others<'_> {
 }
 
 /// For a row anywhere in a file that has a `label` in some field, or lacks a key, and the group of rows above it.
-pub fn judge_subtotal(cells: &[&str], label: Option<usize>, group: &Others) -> Verdict {
+pub fn judge_subtotal(
+    cells: &[&str],
+    label: Option<usize>,
+    group: &Others,
+    file_has_totals: bool,
+) -> Verdict {
     let rest = label.and_then(|field| beside_total_word(cells[field].as_bytes()));
     let (names_it, is_bare) =
         (rest.is_some_and(|it| group.are_named(it)), rest.is_some_and(labels::names_no_group));
-    let is_key = |field| group.ends().any(|row| group.rows.cell(row, field) == cells[field]);
+    let is_key = |field| {
+        let mut ends = group.ends().map(|row| group.rows.cell(row, field));
+        ends.next() == Some(cells[field]) && ends.all(|last| last.is_empty() || last == cells[field])
+    };
+    // The word is then a value of its column.
+    if label.is_some_and(|field| group.ends().any(|row| group.rows.cell(row, field) == cells[field])) {
+        return Verdict::Data;
+    }
     let verdict = |mark| {
         let is_own_text = |field: usize| {
             Some(field) != label
@@ -89,7 +101,8 @@ pub fn judge_subtotal(cells: &[&str], label: Option<usize>, group: &Others) -> V
                 Some(terms) if group.beyond.is_none() && terms.count >= TELLING_TERMS => Verdict::Unknown,
                 Some(terms) if group.beyond.is_some() && is_sum(total, terms, names_it || is_bare, true) => {
                     let is_unlikely = terms.count >= MANY_TERMS || terms.count >= 2 && total.abs() > 100.0;
-                    if names_it || is_bare || is_unlikely { Verdict::Totals } else { Verdict::Data }
+                    let fits_label = is_bare && (file_has_totals || terms.count >= 2 && total.abs() > 10.0);
+                    if names_it || fits_label || is_unlikely { Verdict::Totals } else { Verdict::Data }
                 }
                 _ => Verdict::Data,
             }
@@ -97,10 +110,9 @@ pub fn judge_subtotal(cells: &[&str], label: Option<usize>, group: &Others) -> V
         let totals = amounts_in(cells, mark)
             .filter(|&(field, total)| total != 0.0 && !(group.len() > 1 && is_key(field)));
         let totals = totals.collect_vec();
-        // Beside a clear label, some may be averages. But those before it may be ids.
-        let telling = totals
-            .iter()
-            .filter(|(field, _)| group.len() > 1 && (names_it || is_bare && Some(*field) > label));
+        // Beside a clear label, some may be averages. But a number before it may be an id.
+        let is_clear = names_it || is_bare && totals.iter().all(|(field, _)| Some(*field) > label);
+        let telling = totals.iter().filter(|_| is_clear && group.len() > 1);
         telling.map(judge).chain(totals.iter().map(judge).min()).max().unwrap_or(Verdict::Data)
     };
     verdict(MARKS[0]).max(verdict(MARKS[1]))

@@ -110,6 +110,8 @@ pub struct RecordReader {
     file: Text,
     cutter: csv_core::Reader,
     quoting: Option<Quoting>,
+    /// Whether the user has said that the file is CSV, whose quotes are then sure to be meant as such.
+    is_vouched_for: bool,
     next_row: u64,
     /// If so, a line feed now belongs to the line before.
     after_return: bool,
@@ -142,6 +144,7 @@ impl RecordReader {
             header: None,
             cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
             quoting: has_quotes.then_some(Quoting::new(delimiter)),
+            is_vouched_for: reading.options.format.is_some(),
             file,
             next_row: u64::from(!has_header),
             after_return: false,
@@ -262,7 +265,7 @@ impl RecordReader {
     }
 
     fn cut_row(&mut self) -> Result<()> {
-        let (start, mut row_bytes) = (self.text.len(), 0);
+        let (start, first_bound, mut row_bytes) = (self.text.len(), self.bounds.len() - 1, 0);
         while row_bytes < MAX_ROW_BYTES {
             let unread = unread(&mut self.file)?;
             // A line feed ends a last line that has none, unless it falls within quotes.
@@ -270,7 +273,8 @@ impl RecordReader {
             let (outcome, read, bytes, ends) =
                 self.cutter.read_record(input, &mut self.cut_text, &mut self.cut_ends);
             // A whole row that lost only its delimiters and its end had no quoted field.
-            if row_bytes > 0 || outcome != ReadRecordResult::Record || read != bytes + ends {
+            let may_be_quoted = row_bytes > 0 || outcome != ReadRecordResult::Record || read != bytes + ends;
+            if may_be_quoted {
                 self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
             }
             self.text.extend_from_slice(&self.cut_text[..bytes]);
@@ -278,6 +282,7 @@ impl RecordReader {
             self.consume(if is_end { 0 } else { read });
             row_bytes += read as u64;
             match outcome {
+                ReadRecordResult::Record if may_be_quoted => return self.require_no_ditto_marks(first_bound),
                 ReadRecordResult::Record => return Ok(()),
                 _ if is_end => {
                     return Err(bad_file(format!(

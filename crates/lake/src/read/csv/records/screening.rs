@@ -81,6 +81,27 @@ impl RecordReader {
         self.screen_first_row()
     }
 
+    /// Two lone quotes in one column, as ditto marks are typed, would make one field of the rows from the first to the second.
+    pub(super) fn require_no_ditto_marks(&self, first_bound: usize) -> Result<()> {
+        let delimiter = self.dialect.delimiter;
+        let is_edge = |byte: &u8| [delimiter, b'\r', b'\n'].contains(byte);
+        let has_whole_rows = |cell: &[u8]| {
+            let count = |wanted| cell.iter().filter(|&&byte| byte == wanted).count();
+            count(delimiter) > 0
+                && count(delimiter) == count(b'\n').max(count(b'\r')) * self.fields.saturating_sub(1)
+        };
+        let mut cells = self.bounds[first_bound..].windows(2).map(|it| &self.text[it[0]..it[1]]);
+        if self.is_vouched_for
+            || !cells
+                .any(|cell| matches!(cell, [a, .., z] if is_edge(a) && is_edge(z) && has_whole_rows(cell)))
+        {
+            return Ok(());
+        }
+        Err(bad_file(
+            "it has a lone quote that may be a ditto mark; give --no-quotes if so, or --format csv if it opens a field",
+        ))
+    }
+
     /// sqlcmd draws a line of dashes under its header.
     pub(super) fn require_no_rule(&self) -> Result<()> {
         if self.next_row != 1

@@ -100,7 +100,9 @@ impl RecordReader {
             _ if self.follows_totals(last) => usize::MAX,
             _ => 1,
         };
-        let judge = |start| totals::judge_subtotal(&cells, label, &self.rows_from(start, last));
+        let judge = |start| {
+            totals::judge_subtotal(&cells, label, &self.rows_from(start, last), self.summing.left_out > 0)
+        };
         starts.chain([1, 2]).take(groups).map(judge).max().unwrap_or(Verdict::Data)
     }
 
@@ -141,7 +143,7 @@ impl RecordReader {
             return Ok(false);
         };
         let (cells, top) = (self.rows().cells(last), borrowed(&self.summing.top));
-        let starts = 1..=1 + u64::from(totals::is_multiple(&cells, &self.first_cells(), 1.0));
+        let starts = 1..=1 + u64::from(last > 2 && totals::is_multiple(&cells, &self.first_cells(), 1.0));
         let verdict =
             starts.map(|start| totals::judge_edge(&cells, self.rows_from(start, last), false)).max();
         Ok((top.is_empty() || totals::agrees_with(&cells, &top))
