@@ -14,4 +14,4 @@
 
 **Also mended**, from what that tester saw and wrote no test for: a line of dashes under the header, an empty line below the footer of one column, HTML after an empty line,
 and a column of `--type VARCHAR` that counted as proof of a decimal point.
-Two ditto marks joined two rows, and are refused. Variants of a list of one column showed that comments above it loaded too.
+Two ditto marks joined two rows, and are refused in a file with tabs. Doing so among commas refused sound CSV. Variants of a list of one column showed that comments above it loaded too.

@@ -1,6 +1,5 @@
 """When `sync` says that a table is in step, it has the rows of each file once. With `--every`, it outlasts what passes."""
 
-import contextlib
 import glob
 import gzip
 import json
@@ -14,7 +13,8 @@ import pyarrow as pa
 import pytest
 import sources
 import test_lake
-from harness import BINARY, eventually
+from harness import BINARY, Refused, eventually
+from mock_store import serving
 from sources import MANY, answer, following, follows_to, refusal, value, write
 from test_lake import SMALL, iceberg
 from werkzeug.wrappers import Response
@@ -321,17 +321,25 @@ def test_FA33_sync_outlasts_the_moment_in_which_hadoop_replaces_its_version_hint
         follows_to(cluster, sync, "SELECT SUM(n) FROM t", [[11]])
 
 
-def test_FA38_two_syncs_that_follow_deletions_both_go_on(up, tmp_path):
-    cluster, folder = up(SMALL), tmp_path / "in"
-    write(folder / "a.csv", "carrier,kg\nAlder,0\n")
-    with contextlib.ExitStack() as stack:
-        syncs = [
-            stack.enter_context(following(cluster, "t", folder, "--follow-deletions", every=0.01)) for _ in range(2)
-        ]
-        for kg in range(1, 40):
-            write(folder / ".a.csv", f"carrier,kg\nAlder,{kg}\n").rename(folder / "a.csv")
-            for sync in syncs:
-                follows_to(cluster, sync, "SELECT SUM(kg) FROM t", [[kg]])
+def test_FA38_a_sync_goes_on_when_another_publishes_its_parts(up, tmp_path):
+    cluster, overtaken = up(SMALL), []
+    words = ["t", write(tmp_path / "in/a.csv", "kg\n1\n").parent, "--follow-deletions"]
+    cluster.run("sync", *words)
+    write(tmp_path / "in/a.csv", "kg\n20\n")
+
+    def forward(request):
+        if request.path.endswith("/publish") and not overtaken:
+            overtaken.append(cluster.run("sync", *words))
+        try:
+            reply = cluster.http(request.method, request.environ["RAW_URI"], request.get_data() or None)
+            return Response(reply.read(), content_type=reply.headers["Content-Type"])
+        except Refused as refused:
+            return Response(refused.body, refused.status, content_type="application/json")
+
+    with serving(forward) as url, following(cluster, *words, env={"BALLPARK_URL": url}) as sync:
+        eventually(lambda: sync.errors.read_text())
+        write(tmp_path / "in/.b.csv", "kg\n300\n").rename(tmp_path / "in/b.csv")
+        follows_to(cluster, sync, "SELECT SUM(kg) FROM t", [[320]])
 
 
 def test_an_empty_file_that_is_named_replaces_nothing(up, tmp_path):

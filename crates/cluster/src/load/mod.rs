@@ -33,7 +33,8 @@ mod select;
 mod simulation;
 mod spool;
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Catalog, Definition, Provenance, Snapshot};
@@ -41,6 +42,7 @@ use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::Router;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -90,6 +92,9 @@ pub struct Loaded {
 pub(crate) struct Loads {
     admitted: Semaphore,
     running: Semaphore,
+    /// A load lasts as long as its sender likes. So each user may have all the turns but one.
+    turns_by_user: Mutex<HashMap<Option<String>, Weak<Semaphore>>>,
+    turns_for_each: usize,
     /// Shared by all loads: one for each block that is being routed.
     cores: Arc<Semaphore>,
     pub spooler: Arc<Spooler>,
@@ -105,6 +110,8 @@ impl Loads {
         Self {
             admitted: Semaphore::new(at_once + LOADS_WAITING),
             running: Semaphore::new(at_once),
+            turns_by_user: Mutex::default(),
+            turns_for_each: (at_once - 1).max(1),
             cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
             spooler,
             places,
@@ -113,10 +120,20 @@ impl Loads {
     }
 
     /// Waits for a load's turn, which lasts for as long as what is returned.
-    async fn admit(&self) -> Result<impl Sized> {
+    async fn admit(&self, writer: Option<&Caller>) -> Result<impl Sized + use<'_>> {
         let overloaded =
             |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
-        Ok((self.admitted.try_acquire().map_err(overloaded)?, self.running.acquire().await))
+        let admitted = self.admitted.try_acquire().map_err(overloaded)?;
+        Ok((admitted, self.turns_of(writer).acquire_owned().await, self.running.acquire().await))
+    }
+
+    fn turns_of(&self, writer: Option<&Caller>) -> Arc<Semaphore> {
+        let mut by_user = self.turns_by_user.lock();
+        by_user.retain(|_, turns| turns.strong_count() > 0);
+        let known = by_user.entry(writer.map(|it| it.name.clone())).or_default();
+        let turns = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(self.turns_for_each)));
+        *known = Arc::downgrade(&turns);
+        turns
     }
 }
 
@@ -138,7 +155,7 @@ impl Coordinator {
         rows: Rows<'_>,
         before_commit: impl FnOnce() -> Result<()>,
     ) -> Result<Loaded> {
-        let _turn = self.loads.admit().await?;
+        let _turn = self.loads.admit(request.writer.as_ref()).await?;
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());

@@ -22,7 +22,7 @@ impl Coordinator {
         rows: BoxStream<'_, Result<RecordBatch>>,
         snapshot: &Snapshot,
     ) -> Result<(u64, u64)> {
-        let _turn = self.loads.admit().await?;
+        let _turn = self.loads.admit(request.writer.as_ref()).await?;
         request.require_no_namesake(snapshot)?;
         let table = request.definition(snapshot, None)?;
         self.require_hosts(snapshot)?;

@@ -2,7 +2,7 @@
 
 use super::records::Rows;
 use super::sums::{MARKS, amount};
-use crate::survey::is_usual_null;
+use crate::survey::{is_number_or_date, is_usual_null};
 
 const STATISTICS: [&str; 9] =
     ["average", "avg", "mean", "median", "min", "minimum", "max", "maximum", "count"];
@@ -82,8 +82,9 @@ pub fn is_conclusive(rows: Rows, field: usize) -> bool {
         || above(field).is_some_and(|name| !name.is_empty() && names_group(group, name.as_bytes()));
     let is_amount = |field| MARKS.iter().any(|&mark| amount(cell(field), mark).is_some());
     let is_key_or_blank = |field| is_blank(cell(field)) || above(field) == Some(cell(field));
+    let lacks_amount = |field| is_usual_null(cell(field)) && above(field).is_some_and(is_number_or_date);
     is_label
-        && (0..field).all(is_key_or_blank)
+        && (0..field).all(|field| is_key_or_blank(field) && !lacks_amount(field))
         && (field + 1..rows.fields).any(is_amount)
         && (field + 1..rows.fields).all(|field| is_key_or_blank(field) || is_amount(field))
 }

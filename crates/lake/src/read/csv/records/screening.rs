@@ -82,6 +82,7 @@ impl RecordReader {
     }
 
     /// Two lone quotes in one column, as ditto marks are typed, would make one field of the rows from the first to the second.
+    /// Only a file with tabs is doubted, since those are as often written with no quoting at all.
     pub(super) fn require_no_ditto_marks(&self, first_bound: usize) -> Result<()> {
         let delimiter = self.dialect.delimiter;
         let is_edge = |byte: &u8| [delimiter, b'\r', b'\n'].contains(byte);
@@ -92,6 +93,7 @@ impl RecordReader {
         };
         let mut cells = self.bounds[first_bound..].windows(2).map(|it| &self.text[it[0]..it[1]]);
         if self.is_vouched_for
+            || delimiter != b'\t'
             || !cells
                 .any(|cell| matches!(cell, [a, .., z] if is_edge(a) && is_edge(z) && has_whole_rows(cell)))
         {

@@ -1,0 +1,32 @@
+"""No user takes all of a coordinator's turns to load."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+
+
+def test_RB13_one_users_slow_loads_do_not_shut_out_anothers_insert(up):
+    cluster, rows = up("--workers 1 --coordinator-flag=--memory=1024"), pa.record_batch({"a": [1]})
+    sent, over = threading.Semaphore(0), threading.Event()
+    for table in ("t", "feed"):
+        cluster.sql(f"CREATE TABLE {table} (a BIGINT)")
+
+    def trickle():
+        yield rows.schema.serialize().to_pybytes()
+        while not over.wait(0.1):
+            yield rows.serialize().to_pybytes()
+            sent.release()
+        yield b"\xff\xff\xff\xff\0\0\0\0"
+
+    with ThreadPoolExecutor(4) as pool:
+        loads = [
+            pool.submit(cluster.http, "POST", "/v1/tables/feed/load", trickle(), cluster.tokens["loader"])
+            for _ in range(4)
+        ]
+        try:
+            assert all(sent.acquire(timeout=30) for _ in range(40))
+            cluster.sql("INSERT INTO t VALUES (1)", seconds=40)
+        finally:
+            over.set()
+    assert [load.result().status for load in loads] == [200] * 4
