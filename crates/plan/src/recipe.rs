@@ -69,6 +69,8 @@ pub struct Units {
     pub span_loads: bool,
     /// A row's class is taken to bound that row's own size, so a key's class is at least that of its largest row.
     pub bound_each_row: bool,
+    /// Rows that are stored side by side may be alike, so no unit is drawn together with its neighbours.
+    pub are_scattered: bool,
 }
 
 /// A lookup that knows which of its keys outweigh the rest.

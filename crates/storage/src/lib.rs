@@ -11,6 +11,7 @@
 
 mod build;
 mod cache;
+mod clustering;
 mod columns;
 mod disk;
 mod folder;

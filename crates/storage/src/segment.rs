@@ -99,7 +99,21 @@ impl Segment {
 
     /// The rows at each of these ascending positions.
     pub fn rows_of_each(&self, positions: &[Position]) -> Result<Vec<Range<u32>>> {
-        self.runs().rows_of_each(&self.file, positions).map_err(|error| self.blame(error))
+        self.rows_from_each(positions, 0)
+    }
+
+    /// The same, with those at so many `more` positions after each. The ranges must not overlap.
+    pub fn rows_from_each(&self, positions: &[Position], more: u32) -> Result<Vec<Range<u32>>> {
+        self.runs().rows_from_each(&self.file, positions, more).map_err(|error| self.blame(error))
+    }
+
+    pub(crate) fn verdicts(&self) -> &crate::clustering::Verdicts {
+        &self.footer.verdicts
+    }
+
+    /// About how many keys there are among so many of its rows.
+    pub fn keys_among(&self, rows: usize) -> u64 {
+        (rows as u64 * u64::from(self.runs().len())).div_ceil(self.info().rows.max(1))
     }
 
     /// The keys of this segment that have far more rows than is typical, counting the rest of its load and

@@ -176,6 +176,7 @@ impl Store {
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
         self.unsound.lock().remove(&id);
+        segment.verdicts().keep_at(self.verdicts_path(id));
         self.open.insert(id, segment.clone());
         Ok(Some(segment))
     }
@@ -205,6 +206,7 @@ impl Store {
         unless_missing(fs::remove_file(self.path(id)))?;
         self.unsound.lock().remove(&id);
         unless_missing(fs::remove_file(self.quarantined_path(id)))?;
+        _ = fs::remove_file(self.verdicts_path(id));
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();
         Ok(())
@@ -212,6 +214,10 @@ impl Store {
 
     fn path(&self, id: SegmentId) -> PathBuf {
         self.kept_dir.join(file_name(id))
+    }
+
+    fn verdicts_path(&self, id: SegmentId) -> PathBuf {
+        self.kept_dir.with_file_name("clustering").join(id.to_string())
     }
 
     fn quarantined_path(&self, id: SegmentId) -> PathBuf {

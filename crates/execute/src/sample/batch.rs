@@ -37,6 +37,22 @@ pub struct Batch {
     partners: Partners,
     /// Most of its rows lie at these positions, whose partners are best read without seeking each.
     home: Vec<RangeInclusive<Position>>,
+    /// Or else in these. Their partners are sought, but count as a home's do.
+    pub(super) cells: Cells,
+}
+
+/// Narrow ranges of positions, in order.
+#[derive(Default)]
+pub(super) struct Cells {
+    pub starts: Vec<Position>,
+    /// Each has so many more than its first.
+    pub more: u32,
+}
+
+impl Cells {
+    pub fn rows_of_each(&self, segment: &Segment) -> Result<Vec<Range<u32>>> {
+        if self.starts.is_empty() { Ok(Vec::new()) } else { segment.rows_from_each(&self.starts, self.more) }
+    }
 }
 
 impl Batch {
@@ -96,12 +112,17 @@ impl Batch {
                 }
                 done.push((partners[0].0, chosen.count_partners(&rows, home)?));
             }
+            let mut rows = Rows::new();
+            for (_, segment) in partners {
+                self.cells.rows_of_each(segment)?.into_iter().for_each(|some| rows.push(segment, some));
+            }
+            done.push((partners[0].0, chosen.count_scattered_partners(&rows)?));
         }
         Ok(done)
     }
 
     pub(super) fn counts_partners(&self) -> bool {
-        !self.home.is_empty() && !self.partners.is_empty()
+        !(self.home.is_empty() && self.cells.starts.is_empty()) && !self.partners.is_empty()
     }
 
     pub(super) fn cover(&mut self, input: usize, segment: &Arc<Segment>, pieces: Vec<Piece>) {
@@ -114,6 +135,8 @@ impl Batch {
             for home in &self.home {
                 self.covered.push((*input, segment.rows_of_slice(home)?.len() as u64));
             }
+            self.covered
+                .push((*input, self.cells.rows_of_each(segment)?.iter().map(|it| it.len() as u64).sum()));
         }
         Ok(())
     }

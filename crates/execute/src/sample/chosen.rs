@@ -12,6 +12,7 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::Result;
 use ballpark_storage::{Position, Rows};
+use hashbrown::HashSet;
 
 use super::focus::{Focus, numbers};
 use crate::texts::{self, Texts, Verdicts};
@@ -106,6 +107,15 @@ impl Chosen {
         uncounted.for_each(|bit| counted[bit / 64] &= !(1 << (bit % 64)));
         let counted = &counted[..];
         Ok(partners.at(move |at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
+    }
+
+    /// The same for partners from all over a partition, whose positions are too many for a bit each.
+    pub fn count_scattered_partners(&self, partners: &Rows) -> Result<u64> {
+        let Some(met) = self.met.as_ref().filter(|_| !partners.is_empty()) else { return Ok(0) };
+        let [due, done] =
+            met.borrow().each_ref().map(|met| HashSet::<Position>::from_iter(met.iter().copied()));
+        let is_counted = |at: &&Position| (self.is_last() || due.contains(*at)) && !done.contains(*at);
+        Ok(partners.positions()?.iter().filter(is_counted).count() as u64)
     }
 }
 

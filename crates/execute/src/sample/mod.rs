@@ -3,6 +3,7 @@
 //! ```text
 //! sizes       how many times more than an ordinary row each row can add to a sum
 //! heavy       the same for the keys of a lookup
+//! evenness    whether a range of positions is a fair sample
 //! strata      a partition's rows as units and strata, which holds for every seed
 //! stretch     the strata that are cut from a range of rows
 //! focus       how far each group is to be read
@@ -15,6 +16,7 @@
 
 mod batch;
 mod chosen;
+mod evenness;
 mod focus;
 mod heavy;
 mod sizes;
@@ -30,8 +32,10 @@ use ballpark_storage::{Position, Segment};
 use itertools::Itertools;
 
 pub use self::batch::Batch;
+use self::batch::Cells;
 use self::chosen::Choice;
 pub use self::chosen::Chosen;
+pub use self::evenness::columns_read;
 pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer, digest};
@@ -92,15 +96,25 @@ impl Itinerary {
             read(&batch)
         };
         for (pairs, choice) in &self.visits {
+            // For a part of the partition with so many rows.
+            let batches = |rows: usize| {
+                let most = BATCH_ROWS * u64::from(order.grain() / 2) / rows.max(1) as u64;
+                let most = most.clamp(1, u32::MAX.into()) as u32;
+                pairs.clone().step_by(most as usize).map(move |at| at..pairs.end.min(at.saturating_add(most)))
+            };
+            if let Some(cells) = strata.cells {
+                let partners = strata.partner_rows.iter().map(|&(_, rows)| rows as usize);
+                for pairs in batches(strata.shares.iter().map(|it| it.rows.len()).chain(partners).sum()) {
+                    read(sample.by_cells(cells, pairs, self.is_labelled)?, choice)?;
+                }
+                continue;
+            }
             if strata.keeps_keys {
                 pairs.clone().try_for_each(|pair| read(sample.by_keys(pair, self.is_labelled)?, choice))?;
                 continue;
             }
             for (at, share) in strata.shares.iter().enumerate() {
-                let most = BATCH_ROWS * u64::from(order.grain() / 2) / share.rows.len().max(1) as u64;
-                let most = if self.is_labelled { most.clamp(1, u32::MAX.into()) as u32 } else { u32::MAX };
-                for first in pairs.clone().step_by(most as usize) {
-                    let pairs = first..pairs.end.min(first.saturating_add(most));
+                for pairs in batches(if self.is_labelled { share.rows.len() } else { 0 }) {
                     read(sample.by_blocks(at, pairs, self.is_labelled), choice)?;
                 }
             }
@@ -165,6 +179,30 @@ impl Sample {
         // Outliers and hot keys come after the long runs, so that they are read from their pinned copies.
         for (at, share) in shares.iter().enumerate() {
             batch.cover(self.strata.input, &share.segment, self.pieces_of(at, &(pair..pair + 1)));
+        }
+        batch.cover_partners_at_home()?;
+        Ok(batch)
+    }
+
+    /// The same cells of every segment, so that a key's rows come together, and all else that is read with those.
+    fn by_cells(&self, cells: u32, pairs: Range<u32>, is_labelled: bool) -> Result<Batch> {
+        let Strata { input, shares, partners, positions, .. } = &self.strata;
+        let (first, more) = (*positions.start(), (positions.end() - positions.start()) / cells);
+        let (mut starts, mut draws) = (Vec::new(), Vec::new());
+        self.order.list_cells(cells, mix(first.into()), &pairs, |cell, draw| {
+            starts.push(first + cell * (more + 1));
+            draws.push(draw);
+        });
+        let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
+        batch.cells = Cells { starts, more };
+        for share in shares.iter().filter(|share| share.away.first() != Some(&share.rows)) {
+            let found = batch.cells.rows_of_each(&share.segment)?.into_iter().zip(draws.iter().copied());
+            let mut pieces = Vec::new();
+            without(found.filter(|(rows, _)| !rows.is_empty()), &share.away, &mut pieces);
+            batch.cover(*input, &share.segment, pieces);
+        }
+        for (at, share) in shares.iter().enumerate() {
+            batch.cover(*input, &share.segment, self.pieces_of(at, &pairs));
         }
         batch.cover_partners_at_home()?;
         Ok(batch)

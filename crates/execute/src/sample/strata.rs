@@ -5,7 +5,8 @@
 //!
 //! - **By keys**, where every key is small but for a few. A slice is a range of positions, which is one long read in
 //!   each segment and holds its own partners. A unit is a key, which is a single row if the key is unique or absent.
-//!   The few *hot* keys are cut into blocks.
+//!   The few *hot* keys are cut into blocks. Where neighbouring keys may be alike, a slice is *scattered* instead: it is
+//!   made of many *cells*, which are ranges so narrow that few have more than one key.
 //! - **By blocks** of a few rows, where keys are large. Partners are then sought by key.
 //!
 //! Either way, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
@@ -25,6 +26,7 @@ use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 
 use super::batch::Partners;
+use super::evenness::reads_clustered;
 use super::sizes::{Sizer, Sizes, combined, digest};
 use super::stretch::{Singles, Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
@@ -34,12 +36,17 @@ use crate::{Counts, Segments};
 const MOST_BLOCK_ROWS: u64 = 16;
 /// So many large rows may lie together by chance. More are most of their segment, and are not worth listing one by one.
 const MOST_CHANCE_NEIGHBOURS: usize = 4;
+const LEAST_CELLS_PER_KEY: u64 = 2;
+/// A longer partition is cut into cells only if its keys must stay whole.
+const MOST_SEARCHED_ROWS: usize = 2 << 20;
 
 pub struct Strata {
     pub(super) input: usize,
     pub(super) positions: RangeInclusive<Position>,
     /// Whether the rows that are in no stretch are cut by keys. If not, there are none.
     pub(super) keeps_keys: bool,
+    /// How many cells its positions are cut into, if its keys are scattered. A power of two.
+    pub(super) cells: Option<u32>,
     pub(super) block_rows: u32,
     pub(super) shares: Vec<Share>,
     pub(super) partners: Partners,
@@ -128,6 +135,15 @@ impl Strata {
         let design = if sampling.is_census {
             Arc::new(designer.plain())
         } else {
+            if !designer.units.are_scattered {
+                let (has_key, loads_apart) = (!designer.units.are_rows, designer.cuts_small_loads_apart());
+                let is_ranged = |of: usize, segment: &Segment| {
+                    of != input || has_key && (segment.info().partition.is_some() || !loads_apart)
+                };
+                if reads_clustered(sizer, step, (segments, partition), &is_ranged)? {
+                    designer.units.are_scattered = true;
+                }
+            }
             for input in multiplying_inputs(step) {
                 let partner = designer.weigh((input, here(input)?), &mut counts)?;
                 designer.partners.push(partner);
@@ -135,10 +151,16 @@ impl Strata {
             designer.remembered()?
         };
         Counts::add_all(&mut counts, &design.counts);
+        let keys: u64 = designer.driver.1.iter().map(|(segment, rows)| segment.keys_among(rows.len())).sum();
+        let most_cells = (u64::from(positions.end() - positions.start()) + 1).min(1 << 31);
+        let cells =
+            (LEAST_CELLS_PER_KEY * keys).max(sampling.grain.into()).next_power_of_two().min(most_cells);
+        let is_scattered = designer.units.are_scattered && design.keeps_keys && !sampling.is_census;
         let shares = designer.driver.1.into_iter().zip(&design.cuts);
         Ok(Self {
             input,
             keeps_keys: design.keeps_keys || design.cuts.is_empty(),
+            cells: is_scattered.then_some(cells as u32),
             block_rows: design.block_rows,
             shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
             partners: partners.into(),
@@ -152,7 +174,7 @@ impl Strata {
     pub fn digest(&self) -> u128 {
         let shares = self.shares.iter().map(|it| (it.segment.info().id, it.digest)).collect_vec();
         let partners = self.partners.iter().map(|(input, it)| (input, it.info().id)).collect_vec();
-        digest((&self.positions, self.keeps_keys, self.block_rows, shares, partners))
+        digest((&self.positions, self.keeps_keys, self.cells, self.block_rows, shares, partners))
     }
 }
 
@@ -214,12 +236,12 @@ impl Designer<'_> {
             parts.iter().for_each(|part| Counts::add_all(&mut counts, &part.counts));
             return Ok(Arc::new(Design { cuts, counts, ..*parts[0] }));
         }
-        let (small, others) = of_small_loads(&self.driver.1);
-        if small.is_empty() || others.is_empty() || self.never_splits || self.units.span_loads {
+        if !self.cuts_small_loads_apart() {
             return self.of(self.driver.1.clone());
         }
-        let settled = self.of(others)?;
-        let units = Units { block_rows: settled.block_rows.into(), ..Units::default() };
+        let settled = self.of(of_small_loads(&self.driver.1).1)?;
+        let (block_rows, are_scattered) = (settled.block_rows.into(), self.units.are_scattered);
+        let units = Units { block_rows, are_scattered, ..Units::default() };
         let by_blocks =
             Self { units, driver: (self.driver.0, Vec::new()), partners: self.partners.clone(), ..*self };
         let (mut cuts, mut of_others, mut counts) = (Vec::new(), settled.cuts.iter(), settled.counts.clone());
@@ -233,6 +255,11 @@ impl Designer<'_> {
             }
         }
         Ok(Arc::new(Design { cuts, counts, ..*settled }))
+    }
+
+    fn cuts_small_loads_apart(&self) -> bool {
+        let has_both = !self.driver.1.iter().map(|(it, _)| it.info().partition.is_none()).all_equal();
+        has_both && !self.never_splits && !self.units.span_loads
     }
 
     /// The design of some of the driver's segments, as if there were no others.
@@ -305,11 +332,15 @@ impl Designer<'_> {
 
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
-        let Units { most_key_rows, block_rows, are_groups, are_rows, .. } = self.units;
+        let Units { most_key_rows, block_rows, are_groups, are_rows, are_scattered, .. } = self.units;
         let LargeKeys { mut hot, mut warm, rows_left } =
             if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
         // Then a key's size is that of its row, and it need not be sought in the other segments.
         let keys_are_rows = rows_left <= 1 && hot.is_empty() && warm.is_empty();
+        // Unlike cells, blocks give every slice its fair number of rows that have no key, and are found with no search.
+        let is_long = segments.iter().map(|(_, rows)| rows.len()).sum::<usize>() > MOST_SEARCHED_ROWS;
+        let prefers_blocks = are_rows || is_long && !self.units.span_loads;
+        let most_key_rows = if are_scattered && prefers_blocks { 0 } else { most_key_rows };
         let keeps_keys = self.never_splits || are_groups || rows_left.max(1) <= most_key_rows;
         let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
         // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
@@ -339,8 +370,13 @@ impl Designer<'_> {
         }
         let mut cuts = Vec::new();
         for ((segment, rows), sizes) in segments.iter().zip(&sizes) {
-            let mut cutter =
-                Cutter { segment, sizes, takes_all_outliers: self.takes_all_outliers, cut: Cut::default() };
+            let mut cutter = Cutter {
+                segment,
+                sizes,
+                takes_all_outliers: self.takes_all_outliers,
+                are_scattered,
+                cut: Cut::default(),
+            };
             if keeps_keys && keys_are_rows {
                 cutter.take_large_rows();
             } else if keeps_keys {
@@ -435,6 +471,7 @@ struct Cutter<'a> {
     segment: &'a Segment,
     sizes: &'a Sizes,
     takes_all_outliers: bool,
+    are_scattered: bool,
     cut: Cut,
 }
 
@@ -485,6 +522,7 @@ impl Cutter<'_> {
 
     fn add(&mut self, rows: Range<u32>, size: f32, unit: Unit, salt: u64) {
         let class = if self.takes_all_outliers && size > 1.0 { Class::TAKE_ALL } else { Class::of(size) };
+        let unit = if self.are_scattered && unit == Unit::Row { Unit::Block } else { unit };
         if !rows.is_empty() {
             self.cut.stretches.push(Stretch { rows, class, unit, salt });
         }

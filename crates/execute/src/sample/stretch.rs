@@ -132,6 +132,13 @@ impl Order {
         );
     }
 
+    /// Of so many cells of a partition: the number and the draw of each that is read with these pairs, in order.
+    pub fn list_cells(&self, cells: u32, salt: u64, pairs: &Range<u32>, mut each: impl FnMut(u32, Draw)) {
+        self.each_due((cells, self.grain()), (Class::ORDINARY, salt), pairs, |cell, stratum, place| {
+            each(cell, Draw::new(Class::ORDINARY, stratum, place, false));
+        });
+    }
+
     /// Of so many pieces, with so many in each stratum: the number, the stratum and the place of each that is read with
     /// these pairs, in order.
     #[inline]

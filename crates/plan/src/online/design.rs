@@ -18,6 +18,7 @@ use ballpark_sql::Planned;
 use ballpark_sql::columns::facts::Facts;
 use ballpark_sql::columns::{Inputs, is_strict};
 use ballpark_storage::Span;
+use datafusion::common::Column;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
@@ -44,6 +45,10 @@ const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
 /// Too few for a sample of one key to mean much.
 const SMALL_KEY_ROWS: f64 = 256.0;
+/// Up to this size, a table's units are always drawn one by one. A round reads most of its pages anyway.
+const MOST_SCATTERED_ROWS: f64 = (16 << 20) as f64;
+/// A value of more rows than this has so many of them elsewhere that a few side by side make no difference.
+const NAMED_ROWS: f64 = 16.0;
 
 pub struct Design {
     pub limits: Limits,
@@ -51,6 +56,7 @@ pub struct Design {
     steps: BTreeMap<(usize, usize), Vec<Span>>,
     /// Each after the join that brings its parent.
     joins: Vec<Traced>,
+    singles_out_rows: bool,
 }
 
 /// A join whose partners' sizes can be traced to the rows of one table on its left.
@@ -84,6 +90,7 @@ impl Design {
             limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
             steps: spans[0].keys().copied().map(of_column).collect(),
             joins,
+            singles_out_rows: singles_out_rows(chain, scope),
         }
     }
 
@@ -136,6 +143,7 @@ impl Design {
         shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
         // A join key's weight is known only from the classes of the rows that come to its owner.
         sizings[recipe.rows.driver()].units.bound_each_row = shuffled.is_some();
+        sizings[recipe.rows.driver()].units.are_scattered |= self.singles_out_rows;
         recipe.sizings = sizings;
         Ok(())
     }
@@ -161,7 +169,26 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         are_rows: facts.table.shard_key.is_none(),
         bound_each_row: false,
         span_loads: false,
+        are_scattered: facts.table_rows() <= MOST_SCATTERED_ROWS,
     }
+}
+
+/// Whether a lookup's key names single rows or shard keys of the tables that are sampled. The lookup may then list the first
+/// of those in the order in which they are stored, and no segment could tell.
+fn singles_out_rows(chain: &Chain, scope: &Scope) -> bool {
+    let facts = scope.facts(chain.driver);
+    let names_rows = |column: &Column| {
+        let column = Expr::from(column.clone());
+        let Some((_, at)) = scope.stored(&column).filter(|&(input, _)| input == chain.driver) else {
+            return false;
+        };
+        let most = if facts.table.shard_key == Some(at) { *KEY_ROWS.end() as f64 } else { NAMED_ROWS };
+        !scope.type_of(&column).is_temporal() && facts.table_rows() <= most * facts.distinct(at)
+    };
+    chain.links.iter().any(|link| match link.shape {
+        Shape::Aligned => singles_out_rows(&link.right, scope),
+        Shape::Lookup(_) => link.keys.iter().flat_map(|(left, _)| left.column_refs()).any(names_rows),
+    })
 }
 
 /// Semi and anti joins only remove rows, so they make none larger. `root` is the table that `chain` is aligned with.

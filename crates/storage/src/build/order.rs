@@ -133,8 +133,9 @@ fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
         return vec![rows];
     }
     let middle = rows.len() * (parts / 2) / parts;
-    if !rows.is_sorted_by_key(|row| row.time) {
-        rows.select_nth_unstable_by_key(middle, |row| row.time);
+    if !rows.is_sorted_by_key(|row| row.time) || rows[middle - 1].time == rows[middle].time {
+        // A compaction brings its rows by position, so ties go by the half of the hash that says nothing of that.
+        rows.select_nth_unstable_by_key(middle, |row| (row.time, row.hash as u32));
     }
     let (earlier, later) = rows.split_at_mut(middle);
     let mut bands = split_evenly(earlier, parts / 2);

@@ -124,9 +124,10 @@ impl Runs {
         &self.positions.numbers
     }
 
-    /// The rows at each of these ascending positions. Reads only the pages that may hold one.
-    pub fn rows_of_each(&self, file: &Contents, sought: &[Position]) -> Result<Vec<Range<u32>>> {
-        let around = |&position: &Position| self.positions.around(position.saturating_sub(1), position);
+    /// The rows at each of these ascending positions, and at so many `more` after it. Reads only the pages that may hold one.
+    pub fn rows_from_each(&self, file: &Contents, sought: &[Position], more: u32) -> Result<Vec<Range<u32>>> {
+        let around =
+            |&position: &Position| self.positions.around(position.saturating_sub(1), position + more);
         let streams = [Some(self.positions()), self.starts()];
         fetch_runs(file, streams.into_iter().flatten(), sought.iter().map(around))?;
         let mut positions = self.positions.numbers.cursor(file);
@@ -142,7 +143,7 @@ impl Runs {
                 run += 1;
             }
             let first = run;
-            while run < self.len() && positions.get(run)? == i64::from(position) {
+            while run < self.len() && positions.get(run)? <= i64::from(position + more) {
                 run += 1;
             }
             found.push(if first < run { self.rows_of(starts.as_mut(), first..run)? } else { 0..0 });

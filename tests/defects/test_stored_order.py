@@ -1,0 +1,73 @@
+"""Intervals cover where rows were picked or numbered in the order in which they are stored."""
+
+import pytest
+from estimates import assert_stated
+from test_intervals import SMALL, stop, uniform
+
+SHARDING = {"unique_key": "--shard-key id", "small_keys": "--shard-key batch", "hot_keys": "--shard-key carrier", "no_key": ""}
+
+
+def load_shipments(cluster, rows, sharding="unique_key"):
+    columns = f"i AS id, i // 2 AS batch, (i % 2)::INT AS carrier, (400 + 200 * {uniform(1)})::INT AS revenue"
+    cluster.load("shipments", f"SELECT {columns} FROM range({rows}) AS rows(i)", SHARDING[sharding])
+
+
+def export(cluster, table):
+    """Gives DuckDB the rows of a table that the cluster made, and returns their file."""
+    file = cluster.folder / f"{table}-exported.parquet"
+    cluster.run("export", table, file)
+    cluster.duckdb.execute(f"CREATE OR REPLACE TABLE {table} AS FROM '{file}'")
+    return file
+
+
+def first_ids(cluster, count):
+    return tuple(int(id) for (id,) in cluster.sql(f"SELECT id FROM shipments LIMIT {count}"))
+
+
+def assert_rebate_covers(cluster, is_rebated, rows):
+    sql = f"SELECT AVG(CASE WHEN {is_rebated} THEN 0.1 ELSE 1 END * revenue) FROM {rows}"
+    assert_stated(cluster, sql, 50, moment=stop, until=0.01)
+
+
+@pytest.mark.parametrize("sharding", SHARDING)
+def test_ids_that_a_limit_picked_and_a_join_finds_again(up, sharding):
+    cluster = up(SMALL)
+    load_shipments(cluster, 2_000_000, sharding)
+    cluster.sql("CREATE TABLE pilot AS SELECT id FROM shipments LIMIT 10000")
+    cluster.sql("CREATE TABLE aligned WITH (shard_key = id) AS SELECT id FROM pilot")
+    for table in ("pilot", "aligned"):
+        export(cluster, table)
+        assert_rebate_covers(cluster, "p.id IS NOT NULL", f"shipments s LEFT JOIN {table} p ON p.id = s.id")
+
+
+def test_rows_that_were_numbered(up):
+    cluster = up(SMALL)
+    load_shipments(cluster, 2_000_000)
+    cluster.sql("CREATE TABLE numbered WITH (shard_key = id) AS SELECT *, row_number() OVER () AS line FROM shipments")
+    export(cluster, "numbered")
+    cluster.load("reloaded", f"SELECT *, row_number() OVER () AS line FROM '{export(cluster, 'shipments')}'", "--shard-key id")
+    for table in ("numbered", "reloaded"):
+        assert_rebate_covers(cluster, "line <= 10000", table)
+    for measure in ("COUNT(*) FILTER (WHERE line <= 100)", "COUNT(DISTINCT id) FILTER (WHERE line <= 10000)", "QUANTILE_CONT(line, 0.003)"):
+        assert_stated(cluster, f"SELECT {measure} FROM reloaded", 100)
+
+
+def test_a_table_so_large_that_it_is_read_by_ranges(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", "SELECT i::INT AS id, (400 + i % 200)::INT AS revenue FROM range(17000000) AS rows(i)", "--shard-key id")
+    cluster.sql("CREATE TABLE pilot AS SELECT id FROM shipments LIMIT 60000")
+    cluster.sql("CREATE TABLE aligned WITH (shard_key = id) AS SELECT id FROM pilot")
+    for table in ("pilot", "aligned"):
+        export(cluster, table)
+        assert_rebate_covers(cluster, "p.id IS NOT NULL", f"shipments s LEFT JOIN {table} p ON p.id = s.id")
+    batch = first_ids(cluster, 10000)
+    for change in ("UPDATE shipments SET revenue = 400", "DELETE FROM shipments"):
+        cluster.both(f"{change} WHERE id IN {batch}")
+        assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 30)
+
+
+def test_a_backfill_of_the_ids_of_a_limit(up):
+    cluster = up(SMALL)
+    load_shipments(cluster, 2_000_000)
+    cluster.both(f"UPDATE shipments SET revenue = 400 WHERE id IN {first_ids(cluster, 10000)}")
+    assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 100)
