@@ -40,11 +40,18 @@ class Estimate:
         if value is None:
             return "?"
         if low is None:
-            return f"~{_at_place(value, _place(value, 2))} ± ?" if high is None else f"≤ {high:,.10g}"
+            return f"~{_at_place(value, _place(value, 2))} ± ?" if high is None else f"≤ {_plain(high)}"
         if high is None:
-            return f"≥ {low:,.10g}"
+            return f"≥ {_plain(low)}"
         if low == high:
-            return f"{value:,.10g} ± 0"
+            return f"{_plain(value)} ± 0"
+        # A MAX or a MIN lies at one end of its bounds, and the other end is only what the table's statistics allow.
+        if value in (low, high):
+            place = _place(high - low, 2)
+            unit = 10.0**place
+            if value == low:
+                return f"≥ {_plain(low)} ≤ {_at_place(math.ceil(high / unit) * unit, place)}"
+            return f"≤ {_plain(high)} ≥ {_at_place(math.floor(low / unit) * unit, place)}"
         half_width = max(high - value, value - low)
         place = _place(half_width, 2 if half_width / 10.0 ** _place(half_width, 1) < 3 else 1)
         if value:
@@ -177,8 +184,16 @@ class Update:
 
 
 def _text(cell: Any) -> str:
-    """A double is written to the ten digits that exact answers agree on."""
-    return "NULL" if cell is None else f"{cell:,.10g}" if isinstance(cell, float) else str(cell)
+    return "NULL" if cell is None else _plain(cell) if isinstance(cell, float) else str(cell)
+
+
+def _plain(value: float) -> str:
+    """A double that was rounded or typed has all its digits.
+
+    Any other has the ten that exact answers agree on, or its cents if those are finer.
+    """
+    digits = 14 if float(f"{value:.14g}") == value else 10
+    return f"{value:,.{max(digits, _place(value, 1) + 3) if abs(value) < 1e15 else digits}g}"
 
 
 def _doubles(values: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -12,6 +12,13 @@ const LONGEST: f64 = 1e18;
 pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, String) {
     match (low, high) {
         (Some(low), Some(high)) if low == high => (plain(value), "± 0".into()),
+        // A MAX or a MIN lies at one end of its bounds, and the other end is only what the table's statistics allow.
+        (Some(low), Some(high)) if value == low => {
+            (format!("≥ {}", plain(low)), format!("≤ {}", outward(high, high - low, f64::ceil)))
+        }
+        (Some(low), Some(high)) if value == high => {
+            (format!("≤ {}", plain(high)), format!("≥ {}", outward(low, high - low, f64::floor)))
+        }
         (Some(low), Some(high)) => {
             let half_width = (high - value).max(value - low);
             let finest = if value == 0.0 { i32::MIN } else { place(value, 6).min(-2) };
@@ -27,9 +34,21 @@ pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, Str
     }
 }
 
-/// A double that is known exactly, to the ten digits that exact answers agree on.
+fn outward(end: f64, width: f64, round: fn(f64) -> f64) -> String {
+    let place = place(width, 2);
+    at_place(round(end / 10f64.powi(place)) * 10f64.powi(place), place)
+}
+
+/// A double that is known exactly. One that was rounded or typed has all its digits. Any other has the ten that exact
+/// answers agree on, or its cents if those are finer.
 pub fn plain(value: f64) -> String {
-    let text = at_place(value, place(value, 10).min(if value.abs() < LONGEST { 0 } else { i32::MAX }));
+    let digits = if format!("{value:.13e}").parse() == Ok(value) { 14 } else { 10 };
+    let text = match place(value, digits) {
+        place @ -15.. if value.abs() < LONGEST => {
+            thousands(format!("{:.*}", -place.min(-2) as usize, value + 0.0))
+        }
+        _ => at_place(value, place(value, 10)),
+    };
     if text.contains('.') && !text.contains('e') {
         text.trim_end_matches('0').trim_end_matches('.').into()
     } else {
@@ -81,6 +100,8 @@ mod tests {
         assert_eq!(text(1234.5, Some(1234.5 - 8e-9), Some(1234.5 + 8e-9)), "1,234.50 ± 0.01");
         assert_eq!(text(31.456, None, None), "~31 ± ?");
         assert_eq!(text(7.25, Some(7.25), None), "≥ 7.25 ");
+        assert_eq!(text(12593.12, Some(12593.12), Some(1234567.0)), "≥ 12,593.12 ≤ 1,300,000");
+        assert_eq!(text(123456789.96, Some(123456789.96), Some(123456789.96)), "123,456,789.96 ± 0");
         assert_eq!(plain(1200.0), "1,200");
         assert_eq!(plain(1.76722560062e18), "1.767225601e18");
     }
