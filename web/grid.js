@@ -28,6 +28,11 @@ export class Grid {
     new ResizeObserver(() => this.trail && this.draw(this.trail)).observe(this.view);
   }
 
+  /** Before its first result it is hidden, and is taken to fill half the window. */
+  rowsInView() {
+    return Math.ceil((this.view.clientHeight || window.innerHeight / 2) / ROW_HEIGHT);
+  }
+
   draw(trail) {
     if (trail !== this.trail) [this.view.scrollTop, byId('find').value] = [0, ''];
     this.trail = trail;

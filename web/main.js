@@ -75,6 +75,7 @@ function run() {
     until: Number(byId('until').value) || undefined,
     largest: byId('largest').value,
     max_rows: Number(byId('max-rows').value),
+    in_view: grid.rowsInView(),
     max_step: byId('slowly').checked ? 0.01 : undefined,
   };
   trail = new Trail();

@@ -25,7 +25,7 @@ import pyarrow as pa
 from ._connection import Coordinators, Error, Interrupted
 from ._containers import require_items, to_table
 from ._embedded import Embedded
-from ._update import Update
+from ._update import ROWS_SHOWN, Update
 
 #: A live coordinator writes at least once a second.
 SILENCE = 1.5
@@ -116,6 +116,7 @@ class Client:
             "seed": seed,
             "largest": largest,
             "max_rows": max_rows,
+            "in_view": ROWS_SHOWN,
             "max_step": max_step,
             "focus": focus and {"column": focus[0], "values": [str(value) for value in focus[1]]},
         }

@@ -4,7 +4,12 @@ import pytest
 from estimates import assert_stated
 from test_intervals import SMALL, stop, uniform
 
-SHARDING = {"unique_key": "--shard-key id", "small_keys": "--shard-key batch", "hot_keys": "--shard-key carrier", "no_key": ""}
+SHARDING = {
+    "unique_key": "--shard-key id",
+    "small_keys": "--shard-key batch",
+    "hot_keys": "--shard-key carrier",
+    "no_key": "",
+}
 
 
 def load_shipments(cluster, rows, sharding="unique_key"):
@@ -45,16 +50,26 @@ def test_rows_that_were_numbered(up):
     load_shipments(cluster, 2_000_000)
     cluster.sql("CREATE TABLE numbered WITH (shard_key = id) AS SELECT *, row_number() OVER () AS line FROM shipments")
     export(cluster, "numbered")
-    cluster.load("reloaded", f"SELECT *, row_number() OVER () AS line FROM '{export(cluster, 'shipments')}'", "--shard-key id")
+    cluster.load(
+        "reloaded", f"SELECT *, row_number() OVER () AS line FROM '{export(cluster, 'shipments')}'", "--shard-key id"
+    )
     for table in ("numbered", "reloaded"):
         assert_rebate_covers(cluster, "line <= 10000", table)
-    for measure in ("COUNT(*) FILTER (WHERE line <= 100)", "COUNT(DISTINCT id) FILTER (WHERE line <= 10000)", "QUANTILE_CONT(line, 0.003)"):
+    for measure in (
+        "COUNT(*) FILTER (WHERE line <= 100)",
+        "COUNT(DISTINCT id) FILTER (WHERE line <= 10000)",
+        "QUANTILE_CONT(line, 0.003)",
+    ):
         assert_stated(cluster, f"SELECT {measure} FROM reloaded", 100)
 
 
 def test_a_table_so_large_that_it_is_read_by_ranges(up):
     cluster = up(SMALL)
-    cluster.load("shipments", "SELECT i::INT AS id, (400 + i % 200)::INT AS revenue FROM range(17000000) AS rows(i)", "--shard-key id")
+    cluster.load(
+        "shipments",
+        "SELECT i::INT AS id, (400 + i % 200)::INT AS revenue FROM range(17000000) AS rows(i)",
+        "--shard-key id",
+    )
     cluster.sql("CREATE TABLE pilot AS SELECT id FROM shipments LIMIT 60000")
     cluster.sql("CREATE TABLE aligned WITH (shard_key = id) AS SELECT id FROM pilot")
     for table in ("pilot", "aligned"):

@@ -18,7 +18,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::Evidence;
-use crate::{Class, Draw};
+use crate::{Class, Draw, sure_half_widths};
 
 const BUNDLES: usize = 16;
 /// A bucket is the doubles that share their sign, exponent and first 8 bits: at most 0.4% wide.
@@ -32,6 +32,10 @@ const SPARED_GROUPS: usize = 40;
 const MOST_LISTED: usize = 1 << 13;
 /// So many listed rows count as one of [`MOST_BUCKETS`]. They take less memory than that, but as long to estimate from.
 const LISTED_PER_BUCKET: usize = 8;
+/// Where values are spread evenly, an end that is sure lies less than one width further out. At a step it is over so many.
+const WIDTHS_OF_A_STEP: f64 = 2.0;
+/// A tail is taken to thin out in proportion to the rows that are left of it, but no more than so many times.
+const MOST_THINNING: f64 = 10.0;
 
 /// One for each group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -182,8 +186,23 @@ impl Histograms {
 
         let edges =
             |share: f64| (0.0 < share && share < 1.0).then(|| histogram.edges(buckets[holding(share)].0));
-        let low = reach.and_then(|reach| edges(p - reach)).map(|edges| edges.0).filter(|it| it.is_finite());
-        let high = reach.and_then(|reach| edges(p + reach)).map(|edges| edges.1).filter(|it| it.is_finite());
+        let mut low =
+            reach.and_then(|reach| edges(p - reach)).map(|edges| edges.0).filter(|it| it.is_finite());
+        let mut high =
+            reach.and_then(|reach| edges(p + reach)).map(|edges| edges.1).filter(|it| it.is_finite());
+
+        // An interval that has only just left a step behind is narrow by luck, so it spans that step until it is sure.
+        if let (Some(reach), Some(low), Some(high)) = (reach, &mut low, &mut high) {
+            let (sure, width) = (sure_half_widths(confidence) * reach, *high - *low);
+            let edges = |share: f64| histogram.edges(buckets[holding(share)].0);
+            let is_step = |further: f64, tail: f64| {
+                let thinning = ((tail - reach) / (tail - sure).max(0.0)).min(MOST_THINNING);
+                further.is_finite() && further > WIDTHS_OF_A_STEP * thinning * width
+            };
+            let (lowest, highest) = (edges(p - sure).0, edges(p + sure).1);
+            *low = if is_step(*low - lowest, p) { lowest } else { *low };
+            *high = if is_step(highest - *high, 1.0 - p) { highest } else { *high };
+        }
         value.is_finite().then_some(Percentile { value, low, high })
     }
 }

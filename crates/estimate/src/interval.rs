@@ -26,6 +26,10 @@ const FEW_PAIRS: f64 = 32.0;
 /// Below this, counts are too lumpy for the allowance to shrink any further.
 const LEAST_CONFIDENCE: f64 = 0.8;
 
+/// An estimate is sure to be on its side of a step once it is so many half-widths clear of it. One would not do: near the step
+/// only luck gets that far, either way, and an analyst stops just when it has.
+pub const SURE: f64 = 2.5;
+
 /// What is known of the error of one estimate, from sampling one table.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Evidence {
@@ -109,8 +113,18 @@ pub fn for_few_pairs(confidence: f64, pairs: u32) -> f64 {
 /// from zero, whose intervals miss. This one takes nearly eight standard errors, however low the confidence is.
 pub fn loosest_target(confidence: f64) -> f64 {
     const AT_95: f64 = 0.25;
+    AT_95 * share_of_usual_width(confidence)
+}
+
+/// [`SURE`], in half-widths of this confidence. A low one makes luck no less.
+pub fn sure_half_widths(confidence: f64) -> f64 {
+    SURE / share_of_usual_width(confidence)
+}
+
+/// Of a 95% interval, or 1 if it is no narrower.
+fn share_of_usual_width(confidence: f64) -> f64 {
     let z = |confidence: f64| Normal::standard().inverse_cdf(0.5 + confidence / 2.0);
-    if 0.0 < confidence && confidence < 0.95 { AT_95 * z(confidence) / z(0.95) } else { AT_95 }
+    if 0.0 < confidence && confidence < 0.95 { z(confidence) / z(0.95) } else { 1.0 }
 }
 
 /// The two-sided quantile of Student's t, given the normal one. This runs for every cell of every update, and inverting

@@ -23,7 +23,7 @@ mod replicates;
 
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
-pub use interval::{Width, for_few_pairs, loosest_target};
+pub use interval::{SURE, Width, for_few_pairs, loosest_target, sure_half_widths};
 pub use limits::{Addend, Ends, Limits, UnitShape};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};

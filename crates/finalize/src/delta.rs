@@ -10,7 +10,8 @@
 //! No interval goes beyond [what is certain](super::certain), and those bounds are stated where there is no other.
 
 use arrow::array::{Array, Float64Array};
-use ballpark_estimate::{Ends, Estimator, Width};
+pub use ballpark_estimate::SURE;
+use ballpark_estimate::{Ends, Estimator, Width, sure_half_widths};
 use datafusion::logical_expr::Operator;
 
 use super::formula::{Curve, Formula, Node, Test, holds};
@@ -22,10 +23,9 @@ const NEARLY_STRAIGHT: f64 = 0.25;
 /// An interval that only just meets that condition gains so many times its width.
 const FOR_NO_LEAD: f64 = 2.0;
 const ROUNDING: f64 = 1e-6;
-/// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
-/// an analyst stops just when it has.
-pub const SURE: f64 = 2.5;
-/// Those half-widths, those of every other gate, and every slack are of at least this confidence.
+/// The confidence of so wide an interval.
+const ONE_STANDARD_ERROR: f64 = 0.6827;
+/// The half-widths by which a sign is [`SURE`], those of every other gate, and every slack are of at least this confidence.
 pub const SURE_CONFIDENCE: f64 = 0.95;
 
 /// Whether there is a value in the exact answer, or a NULL.
@@ -71,12 +71,19 @@ impl Cell {
     }
 
     /// Both ends may round to one number, which would claim a certainty that the sample does not have.
-    pub fn rounded(self, step: f64, round: fn(f64) -> f64) -> Self {
+    /// Near a step they do so only by luck. So the next number is kept until it is [sure](SURE) not to be the one.
+    pub fn rounded(self, (step, round): (f64, fn(f64) -> f64), confidence: f64, (least, most): Ends) -> Self {
         let to_step = |value: f64| rounded(value, step, round);
+        let only = self.value.filter(|_| self.low.map(to_step) == self.high.map(to_step));
+        let outward = |end: f64| {
+            let Some(value) = only else { return to_step(end) };
+            let reach = (sure_half_widths(confidence) * (end - value)).max(-step).min(step);
+            to_step((value + reach).max(least.min(end)).min(most.max(end)))
+        };
         Self {
             value: self.value.map(to_step),
-            low: self.low.map(|low| low.min(to_step(low))),
-            high: self.high.map(|high| high.max(to_step(high))),
+            low: self.low.map(|low| low.min(outward(low))),
+            high: self.high.map(|high| high.max(outward(high))),
             ..self
         }
     }
@@ -106,6 +113,7 @@ pub struct Evidence<'a> {
 pub struct Operand {
     pub value: Option<f64>,
     pub slack: f64,
+    pub bias: f64,
     pub ends: Ends,
     /// Further out than those, where they are no more certain than an interval is.
     pub sure_ends: Ends,
@@ -121,12 +129,12 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn cell(&self, formula: &Formula, row: usize, group: usize, confidence: Confidence) -> Cell {
-        Site { evidence: self, row, group, confidence }.cell(&formula.root)
+        Site { evidence: self, row, group, confidence, goes_on: false }.cell(&formula.root)
     }
 
     /// For a step that goes on from it. With it comes what is certain of it.
     pub fn point(&self, node: &Node, row: usize, confidence: f64) -> Option<(Point, Ends)> {
-        let site = self.site(row, confidence);
+        let site = Site { goes_on: true, ..self.site(row, confidence) };
         Some((site.point(node).filter(|point| point.value.is_finite())?, site.ends(node)))
     }
 
@@ -141,7 +149,7 @@ impl<'a> Evidence<'a> {
 
     fn site(&self, row: usize, confidence: f64) -> Site<'_> {
         let confidence = Confidence { of_means: confidence, of_totals: confidence };
-        Site { evidence: self, row, group: row, confidence }.for_gates()
+        Site { evidence: self, row, group: row, confidence, goes_on: false }.for_gates()
     }
 }
 
@@ -152,13 +160,16 @@ pub struct Point {
     pub gradient: Vec<f64>,
     /// How far it may be off besides, by rounding or as a percentile. Infinite where the gradient is not to be trusted.
     pub slack: f64,
+    /// By how much it is too high on average, for being a curve of estimates.
+    pub bias: f64,
 }
 
 impl Point {
     /// A function of this point, with the given slope.
     fn map(mut self, value: f64, slope: f64) -> Self {
         self.gradient.iter_mut().for_each(|part| *part *= slope);
-        Self { value, slack: if self.slack == 0.0 { 0.0 } else { self.slack * slope.abs() }, ..self }
+        let bias = if self.bias == 0.0 { 0.0 } else { self.bias * slope };
+        Self { value, slack: if self.slack == 0.0 { 0.0 } else { self.slack * slope.abs() }, bias, ..self }
     }
 
     fn apply(self, op: Operator, other: Self) -> Self {
@@ -172,6 +183,7 @@ impl Point {
         let (mut sum, other) = (self.map(value, ours), other.map(value, theirs));
         sum.gradient.iter_mut().zip(other.gradient).for_each(|(part, more)| *part += more);
         sum.slack += other.slack;
+        sum.bias += other.bias;
         sum
     }
 
@@ -198,6 +210,8 @@ struct Site<'a> {
     row: usize,
     group: usize,
     confidence: Confidence,
+    /// Whether an outer query goes on from its points.
+    goes_on: bool,
 }
 
 impl Site<'_> {
@@ -207,8 +221,12 @@ impl Site<'_> {
                 .given(*given)
                 .map_or_else(Cell::default, |seen| Cell::around(seen, None, self.ends(node))),
             &Node::Aggregate(Aggregate::Percentile { distribution, p }) => {
-                let found =
-                    self.evidence.estimator.percentile(self.group, distribution, p, self.confidence.of_means);
+                let found = self.evidence.estimator.percentile(
+                    self.group,
+                    distribution,
+                    p,
+                    self.confidence.of_totals,
+                );
                 found.map_or_else(Cell::default, |it| Cell {
                     value: Some(it.value),
                     low: it.low,
@@ -216,7 +234,9 @@ impl Site<'_> {
                     widening: 0.0,
                 })
             }
-            Node::Round { value, step, round } => self.cell(value).rounded(*step, *round),
+            Node::Round { value, step, round } => {
+                self.cell(value).rounded((*step, *round), self.confidence.of_means, self.ends(value))
+            }
             _ => match self.for_gates().point(node).filter(|point| point.value.is_finite()) {
                 Some(point) => Cell::around(point.value, self.half_width(&point), self.ends(node)),
                 None => Cell::default(),
@@ -240,8 +260,13 @@ impl Site<'_> {
             Width::default()
         } else {
             let Confidence { of_means, of_totals } = self.confidence;
-            let confidence = if of_means == of_totals || self.is_mean(point) { of_means } else { of_totals };
-            self.evidence.estimator.half_width(self.group, &point.gradient, confidence)?
+            let at = |confidence| self.evidence.estimator.half_width(self.group, &point.gradient, confidence);
+            if of_means == of_totals || !self.is_mean(point) {
+                at(of_totals)?
+            } else {
+                let share = self.correlation_with_size(point).map_or(1.0, f64::abs);
+                at(of_means)?.zip(at(of_totals)?, |plain, picked| plain + share * (picked - plain))
+            }
         };
         Some(sampling.map(|half| half + point.slack)).filter(|half| half.stated.is_finite())
     }
@@ -252,6 +277,46 @@ impl Site<'_> {
         let growth =
             slopes.map(|(measure, slope)| slope * self.evidence.estimator.total(self.group, measure));
         growth.clone().sum::<f64>().abs() <= 0.01 * growth.map(f64::abs).sum::<f64>()
+    }
+
+    /// Of its error with that of the group's joined rows.
+    fn correlation_with_size(&self, point: &Point) -> Option<f64> {
+        let size = self.total(0);
+        let errors = self.standard_error(&point.gradient)? * self.standard_error(&size.gradient)?;
+        Some(if errors == 0.0 { 0.0 } else { (self.covariance(point, &size)? / errors).clamp(-1.0, 1.0) })
+    }
+
+    /// Of two errors, as far as the sample shows.
+    fn covariance(&self, a: &Point, b: &Point) -> Option<f64> {
+        let (of_a, of_b) = (self.standard_error(&a.gradient)?, self.standard_error(&b.gradient)?);
+        if of_a == 0.0 || of_b == 0.0 {
+            return Some(0.0);
+        }
+        let variance = |sign: f64| {
+            let both = a.gradient.iter().zip(&b.gradient).map(|(a, b)| a / of_a + sign * b / of_b);
+            Some(self.standard_error(&Vec::from_iter(both))?.powi(2))
+        };
+        Some((variance(1.0)? - variance(-1.0)?) / 4.0 * of_a * of_b)
+    }
+
+    fn standard_error(&self, gradient: &[f64]) -> Option<f64> {
+        Some(self.evidence.estimator.half_width(self.group, gradient, ONE_STANDARD_ERROR)?.measured)
+    }
+
+    /// Adds what a curve does to its bias, if a later step may ask for that.
+    fn biased(&self, mut point: Point, by: impl FnOnce(&Point) -> Option<f64>) -> Point {
+        if self.goes_on && !point.is_constant() {
+            point.bias += by(&point).filter(|bias| bias.is_finite()).unwrap_or(0.0);
+        }
+        point
+    }
+
+    fn quotient(&self, dividend: Point, divisor: Point) -> Point {
+        if !self.goes_on || divisor.is_constant() {
+            return dividend.apply(Operator::Divide, divisor);
+        }
+        let quotient = dividend.apply(Operator::Divide, divisor.clone());
+        self.biased(quotient, |it| Some(-self.covariance(it, &divisor)? / divisor.value))
     }
 
     /// Whether its half-width is within this share of its size.
@@ -310,7 +375,12 @@ impl Site<'_> {
     fn curved(&self, point: Point, value: f64, slope: impl Fn(f64) -> f64, times: f64) -> Point {
         let (x, slack) = (point.value, self.stretch(&point, times));
         let steepening = [x - slack, x + slack].map(|end| (slope(end) / slope(x)).abs());
-        self.widened(point.map(value, slope(x)), times * steepening.into_iter().fold(1.0, f64::max))
+        // Half the second derivative, times the variance.
+        let curved = self.biased(point.map(value, slope(x)), |curved| {
+            let error = self.standard_error(&curved.gradient)? / slope(x).abs();
+            Some((slope(x + error) - slope(x - error)) * error / 4.0)
+        });
+        self.widened(curved, times * steepening.into_iter().fold(1.0, f64::max))
     }
 
     /// The same for a quotient.
@@ -318,7 +388,7 @@ impl Site<'_> {
         let slack = self.stretch(&divisor, times);
         let least = (divisor.value.abs() - slack).max(0.0);
         let steepening = if slack == 0.0 { 1.0 } else { divisor.value.abs() / least };
-        self.widened(dividend.apply(Operator::Divide, divisor), times * steepening)
+        self.widened(self.quotient(dividend, divisor), times * steepening)
     }
 
     fn given(&self, at: usize) -> Option<f64> {
@@ -331,6 +401,7 @@ impl Site<'_> {
             value,
             gradient: vec![0.0; self.evidence.counted.len() + self.evidence.operands.len()],
             slack: 0.0,
+            bias: 0.0,
         }
     }
 
@@ -341,7 +412,8 @@ impl Site<'_> {
     }
 
     fn operand(&self, at: usize, value: f64) -> Point {
-        let mut point = Point { slack: self.evidence.operands[at].slack, ..self.constant(value) };
+        let Operand { slack, bias, .. } = self.evidence.operands[at];
+        let mut point = Point { slack, bias, ..self.constant(value) };
         point.gradient[at] = 1.0;
         point
     }
@@ -365,7 +437,14 @@ impl Site<'_> {
                 // A count of rows has no slack, but a count of groups may.
                 let count = self.point(&parts[1])?;
                 let trusted = count.slack <= NEARLY_STRAIGHT * count.value;
-                self.divided(self.point(&parts[0])?, count, 1.0).trusted_if(trusted)
+                let is_barely_met = self.half_width(&count).is_some_and(|half| half.unseen() > count.value);
+                let mut mean = self.divided(self.point(&parts[0])?, count, 1.0).trusted_if(trusted);
+                // Such a group may be far smaller than it seems, and one unread outlier most of its sum.
+                if is_barely_met {
+                    let (least, most) = self.ends(node);
+                    mean.slack += ((mean.value - least).max(most - mean.value) - self.error(&mean)).max(0.0);
+                }
+                mean
             }
             Node::Binary(Operator::Divide, operands) => {
                 let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
@@ -501,8 +580,11 @@ impl Site<'_> {
                 }
                 let (sum, squares) = (unscaled(sum, scale), unscaled(squares, 2 * scale));
                 let noise = squares.value / freedom.value * 1e-12;
+                let mean = sum.clone().apply(Operator::Divide, n.clone());
                 let of_mean = sum.clone().apply(Operator::Multiply, sum).apply(Operator::Divide, n);
-                let mut variance = squares.apply(Operator::Minus, of_mean).apply(Operator::Divide, freedom);
+                let variance = self.quotient(squares.apply(Operator::Minus, of_mean), freedom);
+                let mut variance =
+                    self.biased(variance, |_| Some(-self.standard_error(&mean.gradient)?.powi(2)));
                 (variance.value, variance.slack) = (variance.value.max(0.0), noise);
                 // A sample that has missed the tail gives a small variance and is sure of it.
                 let trusted = self.is_within(&variance, NEARLY_STRAIGHT);

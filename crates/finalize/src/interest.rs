@@ -22,7 +22,7 @@ pub struct Largest(usize);
 
 impl Largest {
     /// Of those that the sample has met. No sample can tell which groups it lacks.
-    const ALL: Self = Self(usize::MAX);
+    pub const ALL: Self = Self(usize::MAX);
 
     pub fn count(self) -> usize {
         self.0

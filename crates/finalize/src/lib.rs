@@ -38,6 +38,7 @@ pub use domain::Domain;
 use formula::Formula;
 pub use formula::holds;
 pub use interest::{Interest, Largest};
+pub use luck::InView;
 use luck::{Criterion, Threshold};
 pub use outer::part::{Found, Part};
 pub use outline::Outline;
@@ -60,6 +61,7 @@ pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
 pub struct Asked {
     pub confidence: f64,
     pub max_rows: usize,
+    pub in_view: InView,
     pub largest: Largest,
     /// Takes the place of the largest groups.
     pub interest: Option<Interest>,
@@ -285,7 +287,7 @@ impl Finish {
         sampled: usize,
         view: View,
         estimator: &dyn Estimator,
-        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
+        &Asked { confidence, max_rows, in_view, largest, ref interest }: &Asked,
     ) -> Result<Answer> {
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
@@ -308,20 +310,22 @@ impl Finish {
         };
         let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
         let mut confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
-        if unnamed < shown.len() {
-            // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway.
-            let anyway = &shown[..unnamed];
+        // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway. And the
+        // rows in view were picked from those that are sent.
+        for first in [unnamed, in_view.first_of(unnamed)].into_iter().dedup().filter(|&it| it < shown.len()) {
+            let anyway = &shown[..first];
             let theirs = luck::confidences(&view, estimator, anyway, (anyway, &passing), confidence)?;
             for (confidence, group) in confidences[shown.len()..].iter_mut().zip(&largest) {
                 *confidence = anyway.iter().position(|it| it == group).map_or(*confidence, |at| theirs[at]);
             }
-            confidences[..unnamed].copy_from_slice(&theirs);
+            confidences[..first].copy_from_slice(&theirs);
         }
 
         let ambiguous = {
             let is_doubted = confidences.iter().map(|it| identity::is_doubted(it.of_means, confidence));
             self.ambiguous(&view, (&rows, is_doubted.collect()), &passing, count)?
         };
+        confidences.iter_mut().for_each(|it| *it = it.at_odds(in_view.odds(count)));
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {

@@ -24,6 +24,7 @@ use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, cast};
 use itertools::{Itertools, izip};
+use serde::{Deserialize, Serialize};
 
 use super::delta::Cell;
 use super::formula::{Formula, Node, holds};
@@ -72,11 +73,50 @@ impl By {
     }
 }
 
-/// Picking groups by their size flatters their totals, but not their means.
+/// Which of an estimate's rows its reader will see. To leave any out is one more pick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "`in_view` must be a number of rows")]
+pub enum InView {
+    #[default]
+    All,
+    /// The first so many, at least until the reader asks for more.
+    First(usize),
+    /// All, if they are no more than so many. Otherwise some, which are picked by their estimates in a way that is not known.
+    #[serde(skip_deserializing)]
+    AllOrPicked(usize),
+}
+
+impl InView {
+    /// Of so many rows that are sent, how many come first and must hold by themselves.
+    pub(crate) fn first_of(self, rows: usize) -> usize {
+        if let Self::First(first) = self { first.min(rows) } else { rows }
+    }
+
+    /// How much less often every interval may miss, among so many rows.
+    pub(crate) fn odds(self, rows: usize) -> f64 {
+        match self {
+            Self::AllOrPicked(most) if rows > most => By::Test.least_odds(rows as f64),
+            _ => 1.0,
+        }
+    }
+}
+
+/// Picking groups by their size flatters their totals. It flatters a mean only as far as that errs together with the size.
 #[derive(Clone, Copy)]
 pub struct Confidence {
     pub of_means: f64,
     pub of_totals: f64,
+}
+
+impl Confidence {
+    pub fn at_odds(self, odds: f64) -> Self {
+        Self { of_means: at_odds(self.of_means, odds), of_totals: at_odds(self.of_totals, odds) }
+    }
+}
+
+/// The confidence whose misses are only so many times as frequent.
+pub fn at_odds(confidence: f64, odds: f64) -> f64 {
+    1.0 - ((1.0 - confidence) * odds).max(1e-15)
 }
 
 /// An estimate by which groups are picked.

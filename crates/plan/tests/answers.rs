@@ -74,7 +74,13 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
         .estimate(
             &groups,
             &known,
-            &Asked { confidence: 0.95, max_rows, largest: Default::default(), interest: None },
+            &Asked {
+                confidence: 0.95,
+                max_rows,
+                in_view: Default::default(),
+                largest: Default::default(),
+                interest: None,
+            },
             &|| Ok(()),
         )
         .unwrap()

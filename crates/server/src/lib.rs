@@ -16,6 +16,7 @@ mod ipc;
 mod listen;
 mod metrics;
 mod oidc;
+mod picking;
 mod postgres;
 mod precision;
 mod relations;

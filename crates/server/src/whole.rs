@@ -14,12 +14,14 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use ballpark_cluster::{Caller, Cancellation, QueryRequest, State, Unread, Update, checked, checked_pieces};
 use ballpark_error::{Error, Result};
+use ballpark_finalize::{InView, Largest};
 use ballpark_plan::{ExactPlan, Statement};
 use ballpark_sql::ParameterType;
 use futures::StreamExt;
 
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
+use crate::picking::Picking;
 use crate::precision::Precision;
 use crate::text::{self, changes_tables};
 use crate::wrapper::{self, Wrapper};
@@ -56,7 +58,7 @@ impl Gateway {
     async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
         check_length(sql)?;
         self.gather_history_for(sql, caller).await;
-        if let Some((_, plan)) = self.wrapper(sql, precision, caller).await? {
+        if let Some((_, plan, _)) = self.wrapper(sql, precision, caller).await? {
             return Ok(columns(&plan.schema, &[], precision));
         }
         let statement = self.coordinator.plan(sql, caller).await?;
@@ -103,10 +105,10 @@ impl Gateway {
     ) -> Result<Whole> {
         let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
         check_length(sql).inspect_err(refused)?;
-        let Some((Wrapper { subquery, .. }, plan)) =
+        let Some((Wrapper { subquery, .. }, plan, picking)) =
             self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
-            let last = self.last_update(sql, precision, caller, earshot).await?;
+            let last = self.last_update(sql, precision, InView::All, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
@@ -114,15 +116,24 @@ impl Gateway {
             let rows = table(&last, estimated, precision)?;
             return Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread });
         };
-        let precision = Precision { bounds: true, ..precision };
-        let began = Instant::now();
-        let last = self.last_update(&subquery, precision, caller, earshot.clone()).await?;
-        let rows = table(&last, &last.estimated, precision)?;
-        let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
-        let rows = self
-            .coordinator
-            .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
-            .await?;
+        let largest = if picking.is_by_keys { Largest::ALL } else { precision.largest };
+        let precision = Precision { bounds: true, largest, ..precision };
+        let (began, mut asked) = (Instant::now(), precision);
+        let (last, rows) = loop {
+            let last = self.last_update(&subquery, asked, picking.in_view, caller, earshot.clone()).await?;
+            let rows = table(&last, &last.estimated, precision)?;
+            let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
+            let rows = self
+                .coordinator
+                .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
+                .await?;
+            // Of no rows, an aggregate makes NULLs. The groups that it wants may be ones that the sample has not met.
+            let has_nothing = rows.columns().iter().any(|column| column.null_count() == column.len());
+            if !(picking.is_by_keys && has_nothing && last.state == State::Stopped) {
+                break (last, rows);
+            }
+            asked.until = None;
+        };
         let rows = cast_to(columns(&plan.schema, &[], precision), rows.columns(), rows.num_rows())?;
         last.unread.hold(&rows)?;
         Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread })
@@ -134,7 +145,7 @@ impl Gateway {
         sql: &str,
         precision: Precision,
         caller: &Caller,
-    ) -> Result<Option<(Wrapper, ExactPlan)>> {
+    ) -> Result<Option<(Wrapper, ExactPlan, Picking)>> {
         let lower = sql.to_lowercase();
         let lacks_column = |error: Error| error.code == "unknown_column";
         if !(lower.contains("_low") || lower.contains("_high"))
@@ -149,7 +160,13 @@ impl Gateway {
             };
             let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
             if columns.fields()[schema.fields().len()..].iter().any(|bound| wrapper.names(bound.name())) {
-                let planning = move || wrapper.plan(columns).map(|plan| Some((wrapper, plan)));
+                let planning = move || {
+                    let plan = wrapper.plan(columns.clone())?;
+                    let each = columns.fields().iter().enumerate();
+                    let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
+                    let picking = Picking::of(&plan.logical, each)?;
+                    Ok(Some((wrapper, plan, picking)))
+                };
                 return self.coordinator.plan_aside(caller, planning).await;
             }
         }
@@ -160,12 +177,14 @@ impl Gateway {
         &self,
         sql: &str,
         Precision { until, largest, confidence, .. }: Precision,
+        in_view: InView,
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<Update> {
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
-        let request = QueryRequest { until, largest, confidence, max_rows, ..QueryRequest::new(sql) };
+        let request =
+            QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) };
         self.last_of(request, caller, earshot).await
     }
 

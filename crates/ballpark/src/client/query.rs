@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use ballpark_finalize::Largest;
+use ballpark_finalize::{InView, Largest};
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -61,7 +61,12 @@ pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC)
         written.or_else(|error| (is_unread(&error) || !only_reads).then_some(()).ok_or(error))
     };
     let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
-    let query = Query { until, largest, confidence, seed, max_step, ..Query::new(sql) };
+    let in_view = match (format, &screen) {
+        (_, Some(screen)) => InView::First(screen.most_room()),
+        (Format::Table, None) => InView::First(ROWS_LOGGED),
+        _ => InView::All,
+    };
+    let query = Query { until, largest, confidence, seed, max_step, in_view, ..Query::new(sql) };
     let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
 
     let mut last = None;

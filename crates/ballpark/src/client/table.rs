@@ -22,7 +22,12 @@ impl Screen {
     /// The rows that a frame can have, since one taller than the terminal could not be drawn over.
     pub fn room(&self, update: &Update) -> usize {
         let notice = update.notice.as_ref().map_or(0, |notice| notice.lines().count());
-        usize::from(self.term.size().0).saturating_sub(update.inputs.len() + notice + 8).max(1)
+        (self.most_room() + 1).saturating_sub(update.inputs.len() + notice).max(1)
+    }
+
+    /// The same for an update of one input, with no notice.
+    pub fn most_room(&self) -> usize {
+        usize::from(self.term.size().0).saturating_sub(9).max(1)
     }
 
     /// The last frame is never drawn over, so its long lines may wrap.

@@ -63,8 +63,8 @@ enum Wanted {
 
 impl Run {
     pub fn asked(&self) -> Asked {
-        let QueryRequest { confidence, max_rows, largest, .. } = self.request;
-        Asked { confidence, max_rows, largest, interest: self.interest.lock().clone() }
+        let QueryRequest { confidence, max_rows, in_view, largest, .. } = self.request;
+        Asked { confidence, max_rows, in_view, largest, interest: self.interest.lock().clone() }
     }
 
     /// Publishes the first update.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_finalize::{Answer, Interest, Largest};
+use ballpark_finalize::{Answer, InView, Interest, Largest};
 use ballpark_plan::{Avoided, Source};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub struct QueryRequest {
     pub largest: Largest,
     /// How many groups an inexact update carries.
     pub max_rows: usize,
+    /// Which of those its reader sees.
+    pub in_view: InView,
     /// The groups to put first, in place of the largest.
     pub focus: Option<Interest>,
     /// The token of an earlier update of the same SQL, from which to carry on.
@@ -67,6 +69,7 @@ impl Default for QueryRequest {
             until: None,
             largest: Largest::default(),
             max_rows: 1000,
+            in_view: InView::All,
             focus: None,
             resume: None,
             max_step: None,

@@ -122,7 +122,8 @@ impl Batch {
     }
 
     pub(super) fn counts_partners(&self) -> bool {
-        !(self.home.is_empty() && self.cells.starts.is_empty()) && !self.partners.is_empty()
+        let has_slices = !self.home.is_empty() || !self.cells.starts.is_empty();
+        has_slices && !self.partners.is_empty()
     }
 
     pub(super) fn cover(&mut self, input: usize, segment: &Arc<Segment>, pieces: Vec<Piece>) {

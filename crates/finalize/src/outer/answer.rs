@@ -15,6 +15,7 @@ use super::column::{Doubt, Estimated, Kind, floats};
 use super::relation::{Pick, Relation, first};
 use super::{Context, Picking};
 use crate::delta::{Cell, Presence};
+use crate::luck::at_odds;
 use crate::{Answer, Asked, Bounds};
 use crate::{identity, worse};
 
@@ -55,11 +56,12 @@ impl Context {
     ) -> Planned<Answer> {
         let mut relation = Rc::new(self).run(plan)?.ordered()?;
         let (groups, shown) = (relation.rows(), relation.rows().min(asked.max_rows));
-        relation.note_shown(0..shown)?;
+        relation.note_in_view(asked.in_view.first_of(shown), shown)?;
         let largest = relation.largest(asked.largest.count())?;
         let rows = (0..shown).chain(largest.iter().map(|&row| row as usize)).collect_vec();
         let confidences = rows.iter().map(|&row| confidence(&relation, row)).collect_vec();
         let ambiguous = ambiguous(&relation, (&rows, &confidences), plan, estimated)?;
+        let confidences = confidences.iter().map(|&it| at_odds(it, asked.in_view.odds(groups))).collect_vec();
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
         // For each of the largest rows, once it has a cell that counts.
@@ -164,5 +166,5 @@ fn confidence(relation: &Relation, row: usize) -> f64 {
     let odds = |(pick, was): &(Pick, UInt32Array)| {
         if was.is_valid(row) { pick(was.value(row) as usize) } else { 1.0 }
     };
-    1.0 - ((1.0 - asked) * relation.picks.iter().map(odds).product::<f64>()).max(1e-15)
+    at_odds(asked, relation.picks.iter().map(odds).product())
 }

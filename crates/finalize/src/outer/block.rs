@@ -33,6 +33,8 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
         Some(aggregate) => estimated(context, sampled, aggregate, name),
     };
     let sizes: Vec<f64> = (0..sample.groups()).map(|group| sample.total(group, 0)).collect();
+    let doubt = size_doubt(&**sample, sampled.counted.len(), context.confidence);
+    context.size_doubt.set(Some(context.size_doubt.get().map_or(doubt, |other| other.max(doubt))));
     let weight = |(group, size): (usize, &f64)| match sample.is_barely_seen(group) {
         true => (size / sampled.counted[0].value(group) - 1.0).max(0.0),
         false => 0.0,
@@ -52,6 +54,20 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
         relation.may_be_outranked = (0..sample.groups()).map(|group| sample.is_whole(group)).collect();
     }
     relation
+}
+
+/// The square of the half-width of a group's size, for each of its joined rows. It is about the same for all groups, and
+/// for sums of them, so it is pooled over a few.
+fn size_doubt(sample: &dyn Estimator, measures: usize, confidence: f64) -> f64 {
+    const POOLED: usize = 256;
+    let of_rows = Vec::from_iter((0..measures).map(|measure| f64::from(measure == 0)));
+    let (mut squares, mut rows) = (0.0, 0.0);
+    for group in (0..sample.groups()).step_by(sample.groups() / POOLED + 1) {
+        let size = sample.total(group, 0);
+        squares += sample.half_width(group, &of_rows, confidence).map_or(size, |half| half.measured).powi(2);
+        rows += size;
+    }
+    squares / f64::max(rows, 1.0)
 }
 
 /// `name` is that of this use of the block.
@@ -82,12 +98,8 @@ fn estimated(context: &Rc<Context>, sampled: &Arc<Sampled>, aggregate: usize, na
         let (formula, given) = formulas[aggregate].as_ref()?;
         let evidence = Evidence::of_groups(&**sample, counted, given);
         let (point, ends) = evidence.point(&formula.root, group, confidence)?;
-        Some(Quantity::new(
-            point.value,
-            Deviation::of_group(sample, group, point.gradient),
-            point.slack,
-            ends,
-        ))
+        let deviation = Deviation::of_group(sample, group, point.gradient);
+        Some(Quantity { bias: point.bias, ..Quantity::new(point.value, deviation, point.slack, ends) })
     };
     Column {
         values,

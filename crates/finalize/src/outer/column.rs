@@ -70,6 +70,8 @@ pub struct Quantity {
     pub deviation: Deviation,
     /// How far it may be off besides. Infinite where the deviation is not to be trusted.
     pub slack: f64,
+    /// As [`Point::bias`](crate::delta::Point::bias).
+    pub bias: f64,
     pub ends: Ends,
     /// Whether its low end and its high one are statistical bounds, and so no more certain than its slack.
     pub is_soft: [bool; 2],
@@ -88,7 +90,7 @@ impl Kind {
 
 impl Quantity {
     pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
-        Self { value, deviation, slack, ends, is_soft: [false; 2], rounding: None }
+        Self { value, deviation, slack, bias: 0.0, ends, is_soft: [false; 2], rounding: None }
     }
 
     pub fn within(value: f64, ends: Ends) -> Self {
@@ -103,7 +105,9 @@ impl Quantity {
         let half =
             self.deviation.half_width(confidence).map(|width| width.map(|half| half + slack + rounding));
         let cell = Cell::around(self.value, half.filter(|half| half.stated.is_finite()), ends);
-        self.rounding.map_or(cell, |(step, round)| cell.rounded(step, round))
+        self.rounding.map_or(cell, |(step, round)| {
+            cell.rounded((step, round), confidence, self.stretched(SURE * growth))
+        })
     }
 
     /// Its ends, with the soft ones so many times as far from its value.
@@ -321,7 +325,11 @@ fn apply(
         let sure = evidence.sure_ends(node, row, confidence);
         let is_soft = [sure.0 < ends.0, sure.1 > ends.1];
         let deviation = deviations.combined(&point.gradient);
-        Some(Quantity { is_soft, ..Quantity::new(point.value, deviation, point.slack, ends) })
+        Some(Quantity {
+            is_soft,
+            bias: point.bias,
+            ..Quantity::new(point.value, deviation, point.slack, ends)
+        })
     })
 }
 
@@ -333,13 +341,13 @@ fn with_evidence<T>(
     ask: impl FnOnce(&Evidence, &Deviations) -> T,
 ) -> T {
     let presence = &|at: usize| (operands[at].presence)(row);
-    let null = |slack| Operand { value: None, slack, ends: ANYTHING, sure_ends: ANYTHING };
+    let null = |slack| Operand { value: None, slack, bias: 0.0, ends: ANYTHING, sure_ends: ANYTHING };
     let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
     {
         (Some(quantity), _) => {
             let sure_ends = quantity.stretched(SURE);
-            let Quantity { value, deviation, slack, ends, .. } = quantity;
-            (Operand { value: Some(value), slack, ends, sure_ends }, deviation)
+            let Quantity { value, deviation, slack, bias, ends, .. } = quantity;
+            (Operand { value: Some(value), slack, bias, ends, sure_ends }, deviation)
         }
         // The NULL may stand for a whole row that is missing.
         (None, Some(total)) if total.null_is_empty && total.can_be_summed => {

@@ -18,6 +18,7 @@ use ballpark_sql::Planned;
 
 use super::column::{Column, Doubt, Estimated, Kind, Quantity, Total, floats};
 use super::relation::{Relation, Unseen, combinations};
+use super::runs::{Fold, LEAST_RUN, Runs};
 use crate::certain::ANYTHING;
 use crate::delta::{Presence, SURE_CONFIDENCE};
 
@@ -25,10 +26,10 @@ pub const PICKED: Doubt = "it is taken over rows that estimates have picked";
 pub const UNSEEN: Doubt = "it depends on groups that the sample may have missed, however small they are";
 const UNKNOWN: Doubt = "no interval is carried through that function of many groups";
 
-/// The curvature of a ratio is lost in its own error, but not in that of the sum of very many.
-const MOST_CURVED: usize = 128;
-/// Sums of runs of at least so many rows are kept, for the frames that overlap them.
-const LEAST_RUN: usize = 32;
+/// A sum of curves has no interval if it is over more groups than this.
+const MOST_TERMS: usize = 128;
+/// A bias is itself estimated, and only to the second order.
+const FOR_BIAS: f64 = 1.5;
 const MOST_COMPARED: usize = 50_000;
 
 pub struct Frames<'a> {
@@ -106,7 +107,7 @@ impl Frames<'_> {
         let (members, present) = (of.as_estimate(), of.values.logical_nulls());
         let total = members.total.clone().filter(|total| total.can_be_summed);
         let (confidence, name, inherited) = (input.context.confidence, self.name, members.doubt);
-        let presence = members.presence.clone();
+        let (presence, counts) = (members.presence.clone(), Runs::<Present>::default());
         let mut estimated = match (function, total) {
             _ if !input.is_sampled && !input.is_picked && argument.is_certain() => {
                 return Ok(Column { values, kind: Kind::Certain });
@@ -118,7 +119,8 @@ impl Frames<'_> {
                 Estimated { total: Some(Total { null_is_empty: true, ..total }), ..self.each(&values, sum) }
             }
             ("sum", None) if may_be_complete => {
-                self.each(&values, move |frame| sum_of_all(&members, frame, is_estimated))
+                let runs = Runs::default();
+                self.each(&values, move |frame| sum_of_all(&members, &runs, frame, is_estimated))
             }
             ("count", _) if matches!(argument.kind, Kind::Provisional(_)) => {
                 return Ok(Column::rough(values, UNSEEN));
@@ -128,9 +130,11 @@ impl Frames<'_> {
                 let (mut sure, mut unsure) = ((rows.len() - nulls) as f64, 0.0);
                 // An estimate that is NULL may yet have a value, and one that has passed a test may yet fail it.
                 if is_estimated {
-                    let each: Vec<_> = rows.clone().map(&*members.presence).collect();
-                    let count = |presence| each.iter().filter(|&&it| it == presence).count() as f64;
-                    (sure, unsure) = (count(Presence::Surely), count(Presence::Unsure));
+                    Present { sure, unsure } = counts.fold(rows, |all, row| match (members.presence)(row) {
+                        Presence::Surely => all.sure += 1.0,
+                        Presence::Unsure => all.unsure += 1.0,
+                        Presence::Never => {}
+                    });
                 }
                 let likely = (rows.len() - nulls) as f64 + missing.likely;
                 let count = Quantity::within(likely, (sure, sure + unsure + missing.most));
@@ -139,7 +143,9 @@ impl Frames<'_> {
             ("min" | "max", total) if values.data_type().is_numeric() => {
                 let sign = if function == "max" { 1.0 } else { -1.0 };
                 let unseen = unseen_reach(total.as_ref(), confidence);
-                self.each(&values, move |frame| extreme(&members, frame, sign, unseen, confidence))
+                let extremes =
+                    Extremes { of: members, sign, unseen, asked: confidence, runs: RefCell::default() };
+                self.each(&values, move |frame| extremes.of(frame))
             }
             ("sum", None) => return Ok(Column::rough(values, UNSEEN)),
             _ => return Ok(Column::rough(values, UNKNOWN)),
@@ -185,50 +191,117 @@ pub fn intervals(
     confidence: f64,
     asked: f64,
 ) -> Option<Vec<Ends>> {
-    let ends = |row| {
-        let cell = (of.quantity)(row).map(|quantity| quantity.cell(confidence, asked)).unwrap_or_default();
-        let (low, high) = (cell.low.unwrap_or(ANYTHING.0), cell.high.unwrap_or(ANYTHING.1));
-        if sign > 0.0 { (low, high) } else { (-high, -low) }
-    };
-    (rows.len() <= MOST_COMPARED).then(|| rows.map(ends).collect())
+    (rows.len() <= MOST_COMPARED)
+        .then(|| rows.map(|row| interval(of, row, sign, confidence, asked)).collect())
 }
 
-/// The greatest value times `sign`. Any of the rows may be it, so all their intervals must hold at once.
-fn extreme(of: &Estimated, frame: &Frame, sign: f64, unseen: f64, asked: f64) -> Option<Quantity> {
-    let confidence = 1.0 - (1.0 - asked.max(SURE_CONFIDENCE)) / frame.rows.len().max(1) as f64;
-    let all = intervals(of, frame.rows.clone(), sign, confidence, asked)?;
-    let (low, high) = all.into_iter().reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
-    let high = if frame.missing.most > 0.0 { high.max(unseen) } else { high };
-    let values = frame.rows.clone().filter_map(|row| Some(sign * (of.quantity)(row)?.rounded().value));
-    let ends = if sign > 0.0 { (low, high) } else { (-high, -low) };
-    Some(Quantity { is_soft: [true; 2], ..Quantity::within(sign * values.reduce(f64::max)?, ends) })
+fn interval(of: &Estimated, row: usize, sign: f64, confidence: f64, asked: f64) -> Ends {
+    let cell = (of.quantity)(row).map(|quantity| quantity.cell(confidence, asked)).unwrap_or_default();
+    let (low, high) = (cell.low.unwrap_or(ANYTHING.0), cell.high.unwrap_or(ANYTHING.1));
+    if sign > 0.0 { (low, high) } else { (-high, -low) }
 }
 
-fn sum_of_all(of: &Estimated, frame: &Frame, is_estimated: bool) -> Option<Quantity> {
-    (frame.missing.most == 0.0).then_some(())?;
-    let mut sum: Option<Quantity> = None;
-    for row in frame.rows.clone() {
-        let Some(member) = (of.quantity)(row).map(Quantity::rounded) else {
-            (!is_estimated).then_some(())?;
-            continue;
-        };
-        let sum = sum.get_or_insert_with(|| Quantity::within(0.0, (0.0, 0.0)));
-        sum.deviation.add(&member.deviation, 1.0);
-        (sum.deviation.terms() <= MOST_CURVED).then_some(())?;
-        (sum.value, sum.slack) = (sum.value + member.value, sum.slack + member.slack);
-        sum.is_soft = [0, 1].map(|end| sum.is_soft[end] || member.is_soft[end]);
-        sum.ends = (sum.ends.0 + member.ends.0, sum.ends.1 + member.ends.1);
+/// Finds the greatest value of a frame, times `sign`.
+struct Extremes {
+    of: Estimated,
+    sign: f64,
+    unseen: f64,
+    asked: f64,
+    /// By how many intervals must hold at once.
+    runs: RefCell<HashMap<usize, Runs<Greatest>>>,
+}
+
+#[derive(Default)]
+struct Greatest {
+    value: Option<f64>,
+    ends: Option<Ends>,
+}
+
+impl Fold for Greatest {
+    fn merge(&mut self, other: &Self) {
+        self.value = self.value.into_iter().chain(other.value).reduce(f64::max);
+        self.ends = self.ends.into_iter().chain(other.ends).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
     }
-    sum
 }
 
-/// Sums of totals over ranges of rows. A range is cut into runs whose lengths are powers of two, as in a segment tree,
-/// so that a running sum costs the logarithm of its length.
+impl Extremes {
+    /// Any of the rows may be it, so all their intervals must hold at once. Long frames are taken to be a power of two
+    /// long, so that they can share their runs.
+    fn of(&self, frame: &Frame) -> Option<Quantity> {
+        let (&Self { ref of, sign, unseen, asked, .. }, rows) = (self, frame.rows.len());
+        (1..=MOST_COMPARED).contains(&rows).then_some(())?;
+        let at_once = if rows < LEAST_RUN { rows } else { rows.next_power_of_two() };
+        let confidence = 1.0 - (1.0 - asked.max(SURE_CONFIDENCE)) / at_once as f64;
+        let greatest = self.runs.borrow_mut().entry(at_once).or_default().fold(&frame.rows, |all, row| {
+            let value = (of.quantity)(row).map(|it| sign * it.rounded().value);
+            all.merge(&Greatest { value, ends: Some(interval(of, row, sign, confidence, asked)) });
+        });
+        let (low, high) = greatest.ends?;
+        let high = if frame.missing.most > 0.0 { high.max(unseen) } else { high };
+        let ends = if sign > 0.0 { (low, high) } else { (-high, -low) };
+        Some(Quantity { is_soft: [true; 2], ..Quantity::within(sign * greatest.value?, ends) })
+    }
+}
+
+/// How many rows are sure to have a value in the end, and how many more may.
+#[derive(Default)]
+struct Present {
+    sure: f64,
+    unsure: f64,
+}
+
+impl Fold for Present {
+    fn merge(&mut self, other: &Self) {
+        (self.sure, self.unsure) = (self.sure + other.sure, self.unsure + other.unsure);
+    }
+}
+
+/// A sum of estimates that are no totals, each of which is a term of its error.
+#[derive(Default)]
+enum Terms {
+    #[default]
+    None,
+    Sum(Quantity),
+    Unknown,
+}
+
+impl Fold for Terms {
+    fn merge(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Unknown, _) | (_, Self::None) => {}
+            (_, Self::Unknown) => *self = Self::Unknown,
+            (Self::None, Self::Sum(first)) => *self = Self::Sum(first.clone()),
+            (Self::Sum(sum), Self::Sum(more)) => {
+                sum.deviation.add(&more.deviation, 1.0);
+                (sum.value, sum.slack, sum.bias) =
+                    (sum.value + more.value, sum.slack + more.slack, sum.bias + more.bias);
+                sum.is_soft = [0, 1].map(|end| sum.is_soft[end] || more.is_soft[end]);
+                sum.ends = (sum.ends.0 + more.ends.0, sum.ends.1 + more.ends.1);
+            }
+        }
+        if matches!(self, Self::Sum(sum) if sum.deviation.terms() > MOST_TERMS) {
+            *self = Self::Unknown;
+        }
+    }
+}
+
+/// The terms' errors cancel, but their biases add up. So those, which are lost in the error of one, are allowed for here.
+fn sum_of_all(of: &Estimated, runs: &Runs<Terms>, frame: &Frame, is_estimated: bool) -> Option<Quantity> {
+    (frame.missing.most == 0.0).then_some(())?;
+    let terms = runs.fold(&frame.rows, |all, row| match (of.quantity)(row) {
+        Some(member) => all.merge(&Terms::Sum(member.rounded())),
+        None if is_estimated => *all = Terms::Unknown,
+        None => {}
+    });
+    let Terms::Sum(sum) = terms else { return None };
+    Some(Quantity { slack: sum.slack + FOR_BIAS * sum.bias.abs(), bias: 0.0, ..sum })
+}
+
+/// Sums of totals over ranges of rows.
 struct Sums {
     of: Estimated,
     null_is_empty: bool,
-    /// By first row and length.
-    runs: RefCell<HashMap<(usize, usize), Rc<Sum>>>,
+    runs: Runs<Sum>,
 }
 
 #[derive(Default)]
@@ -240,47 +313,21 @@ struct Sum {
 
 impl Sums {
     fn new(of: Estimated, null_is_empty: bool) -> Self {
-        Self { of, null_is_empty, runs: RefCell::default() }
+        Self { of, null_is_empty, runs: Runs::default() }
     }
 
     fn of(&self, rows: &Range<usize>, unseen: Deviation) -> Option<Quantity> {
-        let mut sum = Sum::default();
-        self.add(rows.clone(), &mut sum);
+        let sum = self.runs.fold(rows, |sum, row| match (self.of.quantity)(row).map(Quantity::rounded) {
+            Some(member) => {
+                sum.count(Some(member.value), member.slack);
+                sum.pool.add(&member.deviation);
+            }
+            None => sum.count(None, if self.null_is_empty { 0.0 } else { f64::INFINITY }),
+        });
         let value = sum.value?;
         let is_certain = unseen.terms() == 0 && sum.slack == 0.0;
         let ends = if is_certain { (value, value) } else { ANYTHING };
         Some(Quantity::new(value, sum.pool.with_bounds_of(unseen), sum.slack, ends))
-    }
-
-    fn add(&self, mut rows: Range<usize>, sum: &mut Sum) {
-        while !rows.is_empty() {
-            let length = 1 << rows.start.trailing_zeros().min(rows.len().ilog2());
-            if length >= LEAST_RUN {
-                let run = self.run(rows.start, length);
-                sum.count(run.value, run.slack);
-                sum.pool.merge(&run.pool);
-                rows.start += length;
-                continue;
-            }
-            match (self.of.quantity)(rows.start).map(Quantity::rounded) {
-                Some(member) => {
-                    sum.count(Some(member.value), member.slack);
-                    sum.pool.add(&member.deviation);
-                }
-                None => sum.count(None, if self.null_is_empty { 0.0 } else { f64::INFINITY }),
-            }
-            rows.start += 1;
-        }
-    }
-
-    fn run(&self, first: usize, length: usize) -> Rc<Sum> {
-        if let Some(known) = self.runs.borrow().get(&(first, length)) {
-            return known.clone();
-        }
-        let (mut sum, middle) = (Sum::default(), first + length / 2);
-        self.add(first..middle, &mut sum);
-        self.add(middle..first + length, &mut sum);
-        self.runs.borrow_mut().entry((first, length)).or_insert(Rc::new(sum)).clone()
     }
 }
 
@@ -288,5 +335,12 @@ impl Sum {
     fn count(&mut self, value: Option<f64>, slack: f64) {
         self.value = self.value.into_iter().chain(value).reduce(|a, b| a + b);
         self.slack += slack;
+    }
+}
+
+impl Fold for Sum {
+    fn merge(&mut self, other: &Self) {
+        self.count(other.value, other.slack);
+        self.pool.merge(&other.pool);
     }
 }

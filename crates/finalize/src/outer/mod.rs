@@ -10,6 +10,7 @@
 //! relation    rows, and what is known of those that the sample lacks; filters, sorts and unions
 //! block       a block's groups as a relation
 //! join        joins
+//! runs        folds over ranges of rows that overlap
 //! frames      SUM, COUNT, MIN and MAX over sets of rows, for the next two
 //! aggregate   GROUP BY and grouping sets
 //! window      window functions
@@ -34,6 +35,7 @@ pub mod grouping_sets;
 mod join;
 pub(crate) mod part;
 mod relation;
+mod runs;
 mod window;
 
 use std::cell::Cell;
@@ -70,6 +72,8 @@ pub struct Context {
     picking: Cell<Picking>,
     /// All rows are let in instead, to see what those others would look like.
     admits_all: Cell<bool>,
+    /// The square of the half-width of a row's size, over that size. Absent until a block that is sampled has been read.
+    size_doubt: Cell<Option<f64>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +97,17 @@ impl Context {
         let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
         let (stop, names, picking, admits_all) =
             (Box::new(stop), Cell::new(0), Picking::None.into(), false.into());
-        Self { blocks, tables, confidence, is_rehearsal: false, stop, names, picking, admits_all }
+        Self {
+            blocks,
+            tables,
+            confidence,
+            is_rehearsal: false,
+            stop,
+            names,
+            picking,
+            admits_all,
+            size_doubt: None.into(),
+        }
     }
 
     /// For a set of groups, unlike any other's.

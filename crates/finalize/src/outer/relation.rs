@@ -1,9 +1,10 @@
 //! The rows of one step of an outer query, and what is known of those that the sample lacks.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, SortOptions, cast, concat, lexsort_to_indices};
 use ballpark_estimate::Deviation;
 use ballpark_sql::columns::Columns;
@@ -14,7 +15,7 @@ use datafusion::common::{DFSchema, DFSchemaRef};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, SortExpr};
 use itertools::Itertools;
 
-use super::column::{Column, Estimated, Kind, Total, floats};
+use super::column::{Column, Estimated, Kind, Quantity, Total, floats};
 use super::{Context, room_for};
 use crate::Domain;
 use crate::delta::Presence;
@@ -366,26 +367,46 @@ impl Relation {
                 return Ok(relation);
             }
         }
-        relation.note_shown(skip..end)?;
+        relation.note_shown(skip..end, skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
     }
 
     /// Notes that only these of its ordered rows go on. With no estimate to order them, they are picked by their size.
-    pub fn note_shown(&mut self, shown: std::ops::Range<usize>) -> Planned<()> {
-        if shown.len() == self.rows() {
+    /// The allowance for that goes to the `allowed` ones.
+    fn note_shown(&mut self, shown: Range<usize>, allowed: Range<usize>) -> Planned<()> {
+        if shown.len() == self.rows() || allowed.is_empty() {
             return Ok(());
         }
         let keys = self.order.as_deref().unwrap_or_default();
-        let by_size = self
-            .columns
-            .iter()
-            .filter(|it| keys.is_empty() && it.estimated().is_some_and(|it| it.total.is_some()));
-        let criteria = keys.iter().filter(|key| !key.is_certain()).chain(by_size.take(1)).collect_vec();
+        let by_size =
+            self.context.size_doubt.get().filter(|_| keys.is_empty()).map(|it| self.sizes_within(it));
+        let criteria = keys.iter().filter(|key| !key.is_certain()).chain(&by_size).collect_vec();
         let passed = (0..self.rows()).map(|row| shown.contains(&row)).collect();
         let pick = pick(&self.context, &criteria, passed, By::Order)?;
         self.picks
-            .push((pick, (0..self.rows()).map(|row| shown.contains(&row).then_some(row as u32)).collect()));
+            .push((pick, (0..self.rows()).map(|row| allowed.contains(&row).then_some(row as u32)).collect()));
         Ok(())
+    }
+
+    /// Notes that so many of its ordered rows are `sent`, of which the `first` may be all that are seen.
+    pub fn note_in_view(&mut self, first: usize, sent: usize) -> Planned<()> {
+        self.note_shown(0..first, 0..first)?;
+        self.note_shown(0..sent, first..sent)
+    }
+
+    /// Its rows' sizes, as estimates whose half-widths squared are so many times themselves.
+    fn sizes_within(&self, doubt: f64) -> Column {
+        let sizes = Float64Array::from(self.sizes.clone());
+        let values = Arc::new(sizes.clone());
+        let quantity = move |row| {
+            let size: f64 = sizes.value(row);
+            let half = (doubt * size).sqrt();
+            Some(Quantity::within(size, (size - half, size + half)))
+        };
+        Column {
+            values,
+            kind: Kind::Estimated(Estimated::new(&self.context, quantity, |_| Presence::Surely)),
+        }
     }
 
     pub fn union(inputs: Vec<Self>, schema: &DFSchema) -> Planned<Self> {

@@ -1,0 +1,125 @@
+//! How a [wrapper](crate::wrapper) picks among its subquery's rows. The subquery is estimated by itself, and must be told:
+//! rows that are picked by their estimates need wider intervals, and rows that are picked by their keys may be small ones.
+
+use std::collections::HashSet;
+
+use ballpark_error::Result;
+use ballpark_finalize::InView;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Picking {
+    pub in_view: InView,
+    /// Whether it leaves out rows whatever their estimates, so that the largest may be among them.
+    pub is_by_keys: bool,
+}
+
+/// Follows a plan from its scan upward. Columns go by their bare names, so one that only shares a name with an estimate
+/// is taken for one.
+struct Trace {
+    picking: Picking,
+    estimates: HashSet<String>,
+    /// For each of the subquery's other columns, the names that it has had.
+    keys: Vec<HashSet<String>>,
+    /// Rows come largest first unless they are sorted.
+    is_in_order_of_keys: bool,
+}
+
+impl Picking {
+    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound.
+    pub fn of(plan: &LogicalPlan, columns: impl Iterator<Item = (String, bool)>) -> Result<Self> {
+        let (keys, estimates): (Vec<_>, Vec<_>) = columns.partition(|&(_, is_key)| is_key);
+        let mut trace = Trace {
+            picking: Self::default(),
+            estimates: estimates.into_iter().map(|(name, _)| name).collect(),
+            keys: keys.into_iter().map(|(name, _)| [name].into()).collect(),
+            is_in_order_of_keys: false,
+        };
+        let mut steps = Vec::new();
+        plan.apply_with_subqueries(|step| {
+            steps.push(step.clone());
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        steps.iter().rev().try_for_each(|step| trace.follow(step))?;
+        Ok(trace.picking)
+    }
+}
+
+impl Trace {
+    fn follow(&mut self, step: &LogicalPlan) -> Result<()> {
+        match step {
+            LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_) => {}
+            LogicalPlan::Projection(projection) => self.name(&projection.expr, 0, step),
+            LogicalPlan::Filter(filter) => {
+                let is_key = |name: &String| self.keys.iter().any(|names| names.contains(name));
+                self.picking.is_by_keys |= filter.predicate.column_refs().iter().any(|it| is_key(&it.name));
+                if self.is_estimated(&filter.predicate) {
+                    self.picks_beyond(0);
+                }
+            }
+            LogicalPlan::Aggregate(aggregate) => {
+                let grouped = Vec::from_iter(aggregate.group_expr.iter().filter_map(Expr::try_as_col));
+                // The greatest of several rows is a pick too.
+                if !self.keys.iter().all(|names| grouped.iter().any(|it| names.contains(&it.name))) {
+                    self.picks_beyond(1);
+                }
+                self.name(&aggregate.group_expr, 0, step);
+                self.name(
+                    &aggregate.aggr_expr,
+                    step.schema().fields().len() - aggregate.aggr_expr.len(),
+                    step,
+                );
+            }
+            LogicalPlan::Window(window) => {
+                self.picks_beyond(1);
+                self.name(&window.window_expr, window.input.schema().fields().len(), step);
+            }
+            LogicalPlan::Sort(sort) => {
+                self.is_in_order_of_keys = !sort.expr.iter().any(|by| self.is_estimated(&by.expr));
+                sort.fetch.into_iter().for_each(|rows| self.keeps_first(rows));
+            }
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
+                (SkipType::Literal(0), FetchType::Literal(rows)) => {
+                    self.keeps_first(rows.unwrap_or(usize::MAX))
+                }
+                _ => self.keeps_first(0),
+            },
+            _ => self.picks_beyond(0),
+        }
+        Ok(())
+    }
+
+    fn is_estimated(&self, expr: &Expr) -> bool {
+        let is_estimated = |part: &Expr| match part {
+            Expr::Column(column) => self.estimates.contains(&column.name),
+            _ => matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)),
+        };
+        expr.exists(|part| Ok(is_estimated(part))).unwrap_or(true)
+    }
+
+    /// These are the step's columns from the `first` on.
+    fn name(&mut self, exprs: &[Expr], first: usize, step: &LogicalPlan) {
+        for (expr, field) in exprs.iter().zip(&step.schema().fields()[first..]) {
+            if self.is_estimated(expr) {
+                self.estimates.insert(field.name().clone());
+            } else if let Expr::Column(column) = expr.clone().unalias() {
+                for names in self.keys.iter_mut().filter(|names| names.contains(&column.name)) {
+                    names.insert(field.name().clone());
+                }
+            }
+        }
+    }
+
+    fn keeps_first(&mut self, rows: usize) {
+        if !self.is_in_order_of_keys {
+            self.picks_beyond(rows);
+        }
+    }
+
+    /// Notes that estimates decide which rows are seen, if there are more than so many.
+    fn picks_beyond(&mut self, rows: usize) {
+        let before = if let InView::AllOrPicked(rows) = self.picking.in_view { rows } else { usize::MAX };
+        self.picking.in_view = InView::AllOrPicked(rows.min(before));
+    }
+}

@@ -1,0 +1,139 @@
+"""Rows that are shown because their estimates came out high still cover, whoever picks them."""
+
+import fcntl
+import os
+import pty
+import re
+import struct
+import subprocess
+import termios
+
+import ballpark
+import psycopg
+import pytest
+from estimates import assert_held, assert_stated, load_orders
+from harness import BINARY, holds
+from test_intervals import ROWS, SMALL, stop, uniform
+
+
+def connect(cluster, **options):
+    host, port = cluster.urls[0].split("//")[1].rsplit(":", 1)
+    return psycopg.connect(
+        host=host, port=port, user="analyst", password=cluster.token, dbname="ballpark", autocommit=True, **options
+    )
+
+
+@pytest.mark.parametrize("pick", ["ORDER BY 2 DESC LIMIT 3", "HAVING MAX(price) > 501.3"])
+def test_rows_picked_around_a_subquerys_bounds_cover(up, pick):
+    cluster = up(SMALL)
+    cluster.load("quotes", f"SELECT (hash(i) % 200)::INT AS lane, 470 + 60 * {uniform(1)} AS price {ROWS}")
+    dataset = "SELECT lane, AVG(price) AS price FROM quotes GROUP BY lane"
+    truths = dict(cluster.duckdb.execute(dataset).fetchall())
+
+    def assert_covered(sql):
+        with connect(cluster, options="-c ballpark.until=1%") as connection:
+            rows = [row for _ in range(60) for row in connection.execute(sql).fetchall()]
+        held = [
+            holds({"low": low, "high": high}, truths[lane])
+            for lane, _, low, high in rows
+            if (low, high) != (None, None)
+        ]
+        assert_held(held)
+
+    assert_covered(
+        f"SELECT lane, MAX(price), MAX(price_low), MAX(price_high) FROM ({dataset}) AS dataset GROUP BY 1 {pick}"
+    )
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT lane, SUM(price) / SUM(SUM(price)) OVER () FROM quotes GROUP BY lane",
+        "SELECT lane, ROUND(SUM(price)) FROM quotes GROUP BY ROLLUP (lane)",
+    ],
+    ids=["share", "rounded_rollup"],
+)
+def test_the_largest_rows_of_a_nested_query_cover(up, sql):
+    cluster = up(SMALL)
+    cluster.load("quotes", f"SELECT (hash(i) % 400)::INT AS lane, 470 + 60 * {uniform(1)} AS price {ROWS}")
+    assert_stated(cluster, sql, 100, max_rows=20)
+
+
+@pytest.mark.parametrize("cut", ["max_rows", "limit"])
+def test_the_means_of_the_largest_groups_cover(up, cut):
+    cluster = up(SMALL)
+    load_orders(cluster, lanes=400)
+    sql = "SELECT lane, AVG(price) FROM orders JOIN items USING (id) GROUP BY lane"
+    shown, fields = (sql, {"max_rows": 5}) if cut == "max_rows" else (f"{sql} LIMIT 5", {})
+    assert_stated(cluster, shown, 100, sql, **fields)
+    assert_stated(cluster, shown, 100, sql, moment=stop, until=0.02, **fields)
+
+
+def on_a_terminal(cluster, lines, *words):
+    """All that `ballpark query` draws on a terminal of so many lines."""
+    ours, theirs = pty.openpty()
+    fcntl.ioctl(theirs, termios.TIOCSWINSZ, struct.pack("HHHH", lines, 120, 0, 0))
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token, "TERM": "xterm"}
+    with subprocess.Popen(
+        [BINARY, "query", *map(str, words)], stdin=theirs, stdout=theirs, stderr=theirs, env=variables
+    ):
+        os.close(theirs)
+        drawn = b""
+        try:
+            while piece := os.read(ours, 1 << 16):
+                drawn += piece
+        except OSError:
+            pass
+    os.close(ours)
+    return re.sub(r"\x1b\[[0-9;?]*[A-Za-z]", "", drawn.decode())
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY 2 DESC"], ids=["largest", "ordered"])
+def test_the_rows_that_fit_on_a_terminal_cover(up, order):
+    cluster = up(SMALL)
+    cluster.load(
+        "quotes",
+        f"SELECT (hash(i) % 1000)::INT AS lane, 470 + 60 * {uniform(1)} AS price FROM range(8000000) AS rows(i)",
+    )
+    sql = f"SELECT lane, SUM(price) AS total FROM quotes GROUP BY lane {order}"
+    truths = dict(cluster.duckdb.execute(sql).fetchall())
+
+    def assert_covered(*flags):
+        held = []
+        for seed in range(60):
+            drawn = on_a_terminal(cluster, 24, "--until", "15%", "--seed", seed, *flags, sql)
+            rows = re.findall(
+                r"^\s*([\d,]+)\s+([\d,.]+) ± +([\d,.]+)\s*$", drawn[drawn.rindex("total") :], re.MULTILINE
+            )
+            numbers = [[float(text.replace(",", "")) for text in row] for row in rows]
+            held += [abs(value - truths[lane]) <= half for lane, value, half in numbers]
+        assert len(held) >= 60
+        assert_held(held)
+
+    assert_covered()
+
+
+def test_a_small_group_that_a_wrapper_asks_for_is_there_and_as_close_as_was_asked(up):
+    cluster = up(SMALL)
+    lane = "CASE WHEN i = 7 THEN 200 WHEN i % 2000 = 0 THEN 100 ELSE i % 30 END::INT"
+    cluster.load("quotes", f"SELECT {lane} AS lane, 1000 * {uniform(1)} AS price {ROWS}")
+    dataset = "SELECT lane, AVG(price) AS price FROM quotes GROUP BY lane"
+    with connect(cluster, options="-c ballpark.until=5%") as connection:
+        for lane in [100, 200] * 5:
+            sql = f"SELECT MAX(price), MAX(price_low), MAX(price_high) FROM ({dataset}) AS dataset WHERE lane = {lane} GROUP BY lane"
+            [(price, low, high)] = connection.execute(sql).fetchall()
+            assert (high - low) / 2 <= 0.05 * price
+
+
+@pytest.mark.parametrize("total", ["SUM(price)", "SUM(price) / SUM(SUM(price)) OVER ()"], ids=["plain", "nested"])
+def test_the_rows_that_a_notebook_draws_cover(up, total):
+    cluster = up(SMALL)
+    cluster.load("quotes", f"SELECT (hash(i) % 500)::INT AS lane, 470 + 60 * {uniform(1)} AS price {ROWS}")
+    sql = f"SELECT lane, {total} FROM quotes GROUP BY lane"
+    truths, held = dict(cluster.duckdb.execute(sql).fetchall()), []
+    with ballpark.Client(cluster.urls[0], token=cluster.token) as client:
+        for seed in range(40):
+            update = next(update for update in client.query(sql, seed=seed) if update.rows)
+            drawn = update._repr_html_().count("<tr>") - 1
+            held += [holds(vars(cell), truths[lane]) for lane, cell in update.rows[:drawn]]
+    assert_held(held)
