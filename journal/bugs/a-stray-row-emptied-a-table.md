@@ -16,4 +16,7 @@ An expiry is recorded with its day, and an undo makes it again only if the table
 
 **Cost.** The catalog's format is 16. A feed that pauses for over a week expires nothing more until it is confirmed. The time column is read when the newest day moves
 by over a week, and again as a held table changes, for at most a twentieth of the time. An undo across an expiry makes the later corrections again. It may bring back
-rows that were due anyway, until the next pass, five seconds later. A jump from before the history that is kept, in a table that has never had a retention, is not noticed.
+rows that were due anyway, until the next pass, five seconds later. A jump from before the history that is kept, or within the first load, of a table that has never had a retention is noticed only if at most two days follow it.
+
+**What the first fix missed.** A model tester of it emptied a table by a stray row in its first load (TC03), and by many wrong days, which set the usual gap themselves (TC04).
+Only gaps that have been passed count. Undoing a load that had bridged a jump brought nothing back (TC05): such an expiry is left out, and the reckoning is put back.

@@ -3,6 +3,7 @@
 These refuse the containers whose items, or whose order, would not be what the caller gave.
 """
 
+import importlib
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import datetime, time
@@ -20,7 +21,8 @@ def require_items(values: Any, what: str, *, in_order: bool) -> None:
 
 
 def to_table(data: Any) -> pa.Table:
-    pandas = sys.modules.get("pandas")
+    # Another thread may be half-way through importing it, and an import waits for that.
+    pandas = importlib.import_module("pandas") if sys.modules.get("pandas") else None
     if pandas is not None and isinstance(data, pandas.DataFrame):
         data = _with_index(data)
         rows = pa.Table.from_pandas(data, preserve_index=False)

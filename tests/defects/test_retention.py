@@ -89,6 +89,23 @@ def test_an_undo_brings_back_no_row_that_would_have_expired_anyway(cluster):
     assert ids(cluster, "anyway") == [*range(5, 35)]
 
 
+def test_a_stray_row_in_a_tables_first_load_expires_nothing(cluster):
+    cluster.load("at_once", f"{DAYS.format(0, 30)} UNION ALL {DAYS.format(900, 901)}", "--time-column day")
+    cluster.sql("ALTER TABLE at_once SET (retention = '29 days')")
+    eventually(lambda: jump(cluster, "at_once"))
+    assert ids(cluster, "at_once") == [*range(30), 900]
+
+
+def test_undoing_a_load_that_bridged_a_jump_brings_back_what_was_held(cluster):
+    with_retention(cluster, "bridged")
+    cluster.load("bridged", DAYS.format(100, 101))
+    eventually(lambda: jump(cluster, "bridged"))
+    cluster.load("bridged", DAYS.format(30, 100), "--load-id bridge")
+    eventually(lambda: ids(cluster, "bridged") == [*range(71, 101)])
+    cluster.run("undo", "bridged", "bridge")
+    assert jump(cluster, "bridged") and ids(cluster, "bridged") == [*range(30), 100]
+
+
 def test_a_limit_for_all_users_does_not_stop_the_clusters_own_work(up):
     cluster = up("--workers 1")
     with_retention(cluster, "t")

@@ -96,6 +96,13 @@ def test_a_batchs_last_change_takes_its_own_rows_too_and_an_earlier_load_can_sti
     assert numbers(cluster, "both_kinds") == [2, 4]
 
 
+def test_a_batch_whose_insert_finds_no_rows_commits(cluster):
+    cluster.sql("CREATE TABLE unmatched AS SELECT 1 AS n")
+    with postgres(cluster) as db:
+        db.execute("INSERT INTO unmatched SELECT n FROM unmatched WHERE n = 2; SELECT 1")
+    assert numbers(cluster, "unmatched") == [1]
+
+
 def test_a_long_batch_of_single_rows_goes_in_whole(cluster):
     cluster.sql("CREATE TABLE singles (n BIGINT) WITH (shard_key = n)")
     with postgres(cluster) as db:
@@ -142,6 +149,24 @@ def test_a_batch_whose_last_change_runs_out_of_time_changes_nothing(up):
     assert (numbers(cluster, "events"), numbers(cluster, "archive")) == ([1, 2], [])
 
 
+def test_a_last_change_that_is_answered_before_its_sync_is_made_only_then(cluster):
+    cluster.sql("CREATE TABLE flushed AS SELECT 1 AS n UNION ALL SELECT 2")
+    before, delete = cluster.sql("SHOW GRANTS"), "DELETE FROM flushed WHERE n % 2 = 1"
+    with postgres(cluster) as db:
+        for change in [delete, "DROP TABLE flushed", "ALTER TABLE flushed RENAME TO x", "GRANT SELECT ON flushed TO a"]:
+            (batch := Batch(db)).run(change)
+            assert batch.end("SELECT nope")
+            assert (numbers(cluster, "flushed"), cluster.sql("SHOW GRANTS")) == ([1, 2], before)
+        assert (batch := Batch(db)).run(delete) == b"DELETE 1"
+        cluster.sql("INSERT INTO flushed VALUES (3)")
+        assert "changed nothing" in batch.end()
+        (batch := Batch(db)).run("INSERT INTO flushed VALUES (4), (5)")
+        assert batch.run(delete) == b"DELETE 3" and not batch.end()
+        assert numbers(cluster, "flushed") == [2, 4]
+        (batch := Batch(db)).run("DROP TABLE flushed")
+        assert not batch.end() and "flushed" not in names(cluster)
+
+
 def test_the_grants_of_a_copy_change_with_its_commit_or_not_at_all(cluster):
     cluster.sql("CREATE TABLE payroll AS SELECT 1 AS n")
     cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
@@ -156,6 +181,22 @@ def test_the_grants_of_a_copy_change_with_its_commit_or_not_at_all(cluster):
         assert numbers(cluster, table) == [1]
         with pytest.raises(Refused, match="forbidden"):
             cluster.sql(f"SELECT * FROM {table}", token=cluster.tokens["reader"])
+
+
+def test_no_copy_commits_once_its_source_is_closed_and_no_view_once_it_means_other_columns(cluster):
+    cluster.sql("CREATE TABLE outside AS SELECT 1 AS k, 1 AS z")
+    cluster.sql("CREATE TABLE inside AS SELECT 1 AS j, 1 AS z")
+    view = "CREATE VIEW late AS SELECT k FROM outside WHERE EXISTS (SELECT 1 FROM inside WHERE j = z)"
+    for own, theirs in [
+        (view, "ALTER TABLE inside DROP COLUMN z"),
+        ("CREATE TABLE late AS SELECT * FROM inside", "REVOKE SELECT ON inside FROM PUBLIC"),
+    ]:
+        with postgres(cluster) as db:
+            db.execute(f"BEGIN; {own}")
+            cluster.sql(theirs)
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                db.execute("COMMIT")
+        assert "late" not in names(cluster)
 
 
 def test_a_drop_that_is_rolled_back_takes_nobodys_table(cluster):

@@ -26,6 +26,7 @@ const HURRY: (Duration, Duration) = (Duration::from_millis(700), Duration::from_
 /// No election takes so long.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
+const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(25);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
 
@@ -356,12 +357,20 @@ impl Catalog {
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
-        let _turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
+        let mut turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
         loop {
             if must_be_confirmed {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
+            if history.precedence.holds_back(&entry.change, history.latest()) {
+                drop((history, turn));
+                while self.follower.latest().await?.precedence.holds_back(&entry.change, &self.known()) {
+                    sleep(LOOK_FOR_TURN_EVERY).await;
+                }
+                turn = Some(self.turn.lock().await);
+                continue;
+            }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;
@@ -432,7 +441,8 @@ impl Catalog {
         self.latest().await?;
         let history = self.follower.known();
         let Some(old) = history.as_old_as(age) else { return Ok(()) };
-        let version = oldest_read.unwrap_or(old).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        let needed = history.needed_to_undo(old).max(history.as_old_as(3 * age).unwrap_or(0));
+        let version = oldest_read.unwrap_or(old).min(needed).clamp(old.saturating_sub(MOST_HELD_BACK), old);
         let signer = self.signer.clone();
         let encoded = move || {
             history.checkpoint(version).map(|it| checkpoint_record(&signer, &it.0, &it.1)).transpose()

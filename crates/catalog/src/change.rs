@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
@@ -154,6 +155,13 @@ pub enum Change {
         table_id: u64,
         reckoning: Reckoning,
     },
+    /// Until the correction with this mark is committed, but for no longer than this, other changes to the table's rows wait.
+    /// Nothing but progress depends on it.
+    Precedence {
+        table_id: u64,
+        mark: u64,
+        lasts: Duration,
+    },
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -286,7 +294,7 @@ impl Snapshot {
             Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
             Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
             Change::Holders { changes, .. } => self.change_holders(changes),
-            Change::Receipts { .. } => {}
+            Change::Receipts { .. } | Change::Precedence { .. } => {}
             Change::ProposeReplicas(set) => {
                 Arc::make_mut(&mut self.replicas).proposal =
                     Some(Proposal { version: self.version, set: set.clone() })

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
+use crate::precedence::Precedence;
 use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
@@ -175,6 +176,7 @@ pub struct History {
     versions: Vector<Version>,
     /// The segments that have left the catalog, each with the last version that has it.
     departed: HashMap<SegmentId, u64>,
+    pub(crate) precedence: Precedence,
 }
 
 impl Default for History {
@@ -185,7 +187,12 @@ impl Default for History {
 
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
-        Self { lasting, versions: Vector::unit(Version::new(snapshot)), departed: HashMap::new() }
+        Self {
+            lasting,
+            versions: Vector::unit(Version::new(snapshot)),
+            departed: HashMap::new(),
+            precedence: Precedence::default(),
+        }
     }
 
     /// Whether any snapshot that can still be read has the segment.
@@ -261,9 +268,14 @@ impl History {
 
     /// The id of the table that has had this load after version `since`, and had this name at the time.
     pub fn table_loaded(&self, table: &str, load_id: &str, since: u64) -> Option<u64> {
+        self.load_after(table, load_id, since).map(|load| load.table_id)
+    }
+
+    /// That load itself.
+    pub fn load_after(&self, table: &str, load_id: &str, since: u64) -> Option<&Arc<Revision>> {
         self.after(since).find_map(|version| {
             let load = version.revisions.iter().find(|it| it.load_id.as_deref() == Some(load_id))?;
-            (version.snapshot.tables.get(table)?.id == load.table_id).then_some(load.table_id)
+            (version.snapshot.tables.get(table)?.id == load.table_id).then_some(load)
         })
     }
 
@@ -362,7 +374,8 @@ impl History {
             self.lasting.lineage.0.push((version, entry.nonce));
         }
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
-        let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(before) };
+        let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
+        let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
         made.passing.retain(|stored| self.departed.get(&stored.info.id) == Some(&(version - 1)));
         made.passing.shrink_to_fit();
@@ -384,8 +397,9 @@ impl History {
     /// Adds one part of an entry to the version that is to follow the latest.
     fn take_in(&mut self, change: &Change, made: &mut Version) {
         let (before, last) = (made.snapshot.clone(), self.latest().version);
-        let mut snapshot = Snapshot { version: last + 1, ..Snapshot::clone(&before) };
+        let mut snapshot = Snapshot::clone(&before);
         snapshot.amend(change);
+        self.precedence.note(change);
         let Snapshot { version, tables, .. } = &snapshot;
         match change {
             Change::Found { cluster, secret, .. } => {
@@ -472,6 +486,29 @@ impl History {
             its_age >= age
         };
         Some(self.versions.iter().rev().find(is_old)?.snapshot.version)
+    }
+
+    /// The version from which history is needed, so that the loads after `version` can be undone. One that came between another
+    /// load and its undo is worked out from before that other one.
+    pub(crate) fn needed_to_undo(&self, version: u64) -> u64 {
+        // Each undo whose load is yet to be met, and whether a load that needs it has been.
+        let (mut needed, mut undos) = (version, Vec::<(&Revision, bool)>::new());
+        for revision in self.after(self.oldest()).flat_map(|it| it.revisions.iter().rev()) {
+            if revision.undone_load.is_some() && revision.version > version {
+                undos.push((revision, false));
+            }
+            let is_of_table =
+                |undo: &Revision| undo.table_id == revision.table_id && revision.load_id.is_some();
+            for (_, is_needed) in
+                undos.extract_if(.., |(undo, _)| is_of_table(undo) && undo.undone_load == revision.load_id)
+            {
+                needed = if is_needed { needed.min(revision.version - 1) } else { needed };
+            }
+            undos
+                .iter_mut()
+                .for_each(|(undo, is_needed)| *is_needed |= is_of_table(undo) && revision.version > version);
+        }
+        needed
     }
 
     /// A checkpoint of that version, unless it is the oldest already.

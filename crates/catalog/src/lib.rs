@@ -7,6 +7,7 @@
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
 //! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
+//! - `precedence`: which changes wait for a correction that keeps being overtaken.
 //! - `projection`: the same for further copies of a table's columns.
 //! - `snapshot`, `placement`, `access`, `view`: what is true at one version, and `viewer`: one user's sight of it.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
@@ -24,6 +25,7 @@ mod log;
 mod mirror;
 mod partition;
 mod placement;
+mod precedence;
 mod projection;
 mod replicas;
 mod revision;

@@ -51,6 +51,11 @@ impl Audit {
         self.entry.outcome = "done".into();
     }
 
+    /// For a change, which tells this when its commit begins.
+    pub fn watch_commit(&mut self) -> Cancellation {
+        self.unfinished.get_or_insert_default().clone()
+    }
+
     pub fn refused(&mut self, error: &Error) {
         self.unfinished = None;
         self.entry.outcome = if error.code == "forbidden" { "forbidden" } else { "failed" }.into();

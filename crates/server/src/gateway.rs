@@ -101,6 +101,10 @@ impl Gateway {
 
     /// Call this before planning, so that whoever reads the history finds the latest of it. Says whether they will.
     pub async fn gather_history_for(&self, sql: &str, caller: &Caller) -> bool {
+        !self.may_read_history(sql, caller) || self.coordinator.gather_history().await
+    }
+
+    pub fn may_read_history(&self, sql: &str, caller: &Caller) -> bool {
         let known = self.coordinator.catalog.known();
         // It may be read through views. A word that only looks like one of these names costs a needless load.
         let (mut names, mut views) = (vec![QUERY_HISTORY], Vec::from_iter(known.views.iter()));
@@ -113,7 +117,7 @@ impl Gateway {
         // A quote in a name is written twice.
         let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
         let sql = if names.is_empty() { String::new() } else { plain(sql) };
-        !names.iter().any(|name| sql.contains(&plain(name))) || self.coordinator.gather_history().await
+        names.iter().any(|name| sql.contains(&plain(name)))
     }
 
     /// Dropping the stream cancels the query.
@@ -149,9 +153,12 @@ impl Gateway {
     pub async fn load(&self, request: LoadRequest, rows: Rows<'static>, caller: &Caller) -> Result<Loaded> {
         let (began, table) = (Instant::now(), request.table.clone());
         let mut audit = self.audit(caller, "load", &table);
+        let cancellation = audit.watch_commit();
         let loading = async {
             self.require_loader(caller, &table).await?;
-            self.coordinator.load(LoadRequest { writer: Some(caller.clone()), ..request }, rows).await
+            self.coordinator
+                .load_telling(LoadRequest { writer: Some(caller.clone()), ..request }, rows, &cancellation)
+                .await
         };
         let advice = "send the load to another under the same id, and it will count once";
         let (outcome, caller) =

@@ -119,16 +119,51 @@ pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, Option<String>>
 
 /// Puts SQL expressions, which the caller has made safe, in the place of the parameters.
 pub fn bind(sql: &str, values: &[String]) -> Result<String> {
+    let sort_keys = if values.is_empty() { HashSet::new() } else { parameters_to_sort_by(sql) };
     let (mut bound, mut copied) = (String::new(), 0);
     for (number, place) in parameters(sql) {
         let value = number.checked_sub(1).and_then(|at| values.get(at));
         let value =
             value.ok_or_else(|| Error::user("bad_request", format!("no value was given for ${number}")))?;
+        let value = digits_of(value).filter(|_| sort_keys.contains(&place.start)).unwrap_or(value);
         bound += &format!("{}({value})", &sql[copied..place.start]);
         copied = place.end;
         check_length(&bound)?;
     }
     Ok(bound + &sql[copied..])
+}
+
+/// Where each parameter begins that is a whole item of an ORDER BY. A whole number there is a column's place.
+fn parameters_to_sort_by(sql: &str) -> HashSet<usize> {
+    use Keyword::{ASC, BY, DESC, FETCH, LIMIT, NULLS, OFFSET, ORDER};
+    let tokens = tokens(sql).unwrap_or_default();
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |(token, _)| token);
+    let is = |at, words: &[Keyword]| matches!(token(at), Token::Word(word) if words.contains(&word.keyword));
+    // Whether an ORDER BY is being read, and the same outside each open parenthesis.
+    let (mut is_sorting, mut outer, mut found) = (false, Vec::new(), HashSet::new());
+    for (at, (current, place)) in tokens.iter().enumerate() {
+        match current {
+            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut is_sorting)),
+            Token::RParen | Token::RBracket => is_sorting = outer.pop().unwrap_or(false),
+            Token::Placeholder(_) if is_sorting && (is(at - 1, &[BY]) || *token(at - 1) == Token::Comma) => {
+                let ends_item =
+                    matches!(token(at + 1), Token::Comma | Token::RParen | Token::SemiColon | Token::EOF);
+                found.extend(
+                    (ends_item || is(at + 1, &[ASC, DESC, NULLS, FETCH, LIMIT, OFFSET]))
+                        .then_some(place.start),
+                );
+            }
+            _ => is_sorting |= is(at, &[ORDER]) && is(at + 1, &[BY]),
+        }
+    }
+    found
+}
+
+/// Of a [`literal`] whose type is an integer's.
+fn digits_of(literal: &str) -> Option<&str> {
+    let (digits, sql_type) = literal.strip_prefix("CAST('")?.split_once("' AS ")?;
+    (sql_type.contains("INT") && !sql_type.contains("INTERVAL") && digits.parse::<u16>().is_ok())
+        .then_some(digits)
 }
 
 /// A value as a literal, of a SQL type or of whichever type its place asks for.

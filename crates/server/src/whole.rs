@@ -340,7 +340,11 @@ fn lines_of(change: &Update) -> impl Iterator<Item = &str> {
 /// From a result such as "deleted 12 rows". Any further lines are warnings.
 fn of_a_change(last: &Update) -> Whole {
     let mut lines = lines_of(last);
-    let changed = lines.next().and_then(|result| result.rsplit(' ').nth(1)?.parse().ok());
+    let changed = lines.next().and_then(|result| match Vec::from_iter(result.split(' '))[..] {
+        ["deleted" | "inserted" | "updated", count, _]
+        | ["created", _, .., "with", count, "row" | "rows"] => count.parse().ok(),
+        _ => None,
+    });
     let notice = Some(lines.collect::<Vec<_>>().join("; ")).filter(|warnings| !warnings.is_empty());
     Whole {
         rows: RecordBatch::new_empty(Schema::empty().into()),

@@ -38,7 +38,7 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
-    /// These seven are as in [`ballpark_cluster::LoadRequest`].
+    /// These eight are as in [`ballpark_cluster::LoadRequest`].
     pub table_id: Option<u64>,
     pub id_is_random: bool,
     pub since: Option<u64>,
@@ -46,6 +46,8 @@ pub struct Load {
     pub files_seen: Option<u64>,
     pub staging: Option<String>,
     pub part_of: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub adds_columns: bool,
 }
 
 /// The rows of a load. The iterator runs on a thread of its own, and may block.

@@ -246,6 +246,23 @@ async fn changes_that_come_together_make_one_version_or_none() {
     let now = catalog.known();
     assert_eq!((now.version, now.tables["t"].id, now.tables["other"].id), (before + 1, before - 1, before));
     assert_eq!((now.tables["t"].rows(), catalog.receipt("t", "ours").map(|it| it.rows)), (5, Some(5)));
+    assert_eq!(catalog.commit(Change::Together(Vec::new())).await.unwrap().version, before + 2);
+}
+
+#[tokio::test]
+async fn history_is_kept_from_before_an_undone_load_while_one_that_came_after_it_can_be_undone() {
+    let (_dir, catalog) = cluster().await;
+    let first = catalog.commit(load(&catalog, Some("first"), &segment(5, &[0, 2]))).await.unwrap().version;
+    let second = catalog.commit(load(&catalog, Some("second"), &segment(5, &[0, 2]))).await.unwrap();
+    let correction =
+        Correction { undone_load: Some("first".into()), ..Correction::of(&second.tables["t"]) }.into();
+    let (begun, added, remembered_files) = (second.version, Vec::new(), Default::default());
+    catalog
+        .commit(Change::Correct { correction, begun, added, remembered_files, rewrite: None })
+        .await
+        .unwrap();
+    let needed = [first, second.version].map(|old| catalog.referenced().needed_to_undo(old));
+    assert_eq!(needed, [first - 1, second.version]);
 }
 
 /// A refusal would have the files of a committed load cleared away.

@@ -16,20 +16,23 @@ pub(super) fn free_gap(days_kept: i64) -> i64 {
     days_kept.clamp(1, WEEK)
 }
 
+/// Where a table's first reckoning begins. The last one or two of its `days` may be strays, if it has many more.
+pub(super) fn first_day(days: &[i64]) -> Option<i64> {
+    days.iter().nth_back((days.len() / 5).min(2)).copied()
+}
+
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
 pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
     let start = days.partition_point(|day| *day <= from.day).saturating_sub(1);
     let Some(&first) = days.get(start) else { return from.clone() };
     let expired = from.earlier.iter().filter(|day| **day < days[0]);
-    let gaps = expired.chain(days).tuple_windows().map(|(a, b)| b - a).collect_vec();
-    let by_size = gaps.iter().copied().sorted().collect_vec();
-    let (mut reached, ahead) = (from.moved_to(first), &days[start + 1..]);
-    for (at, &day) in (gaps.len() - ahead.len()..).zip(ahead) {
-        // A gap is no precedent for itself, and neither is one that has happened once.
-        let typical = by_size.len().checked_sub(2).map_or(0, |last| by_size[last / 2]);
-        let recurring =
-            gaps[..at].iter().rev().take(GAPS_RECALLED).sorted().nth_back(1).copied().unwrap_or(0);
-        if gaps[at] > free_gap(days_kept).max(2 * typical.max(recurring)) {
+    let gaps = expired.chain(&days[..=start]).rev().tuple_windows().map(|(later, earlier)| later - earlier);
+    let gaps = gaps.take(GAPS_RECALLED).sorted().collect_vec();
+    // The longest may itself have been a jump.
+    let usual = gaps.get(gaps.len().saturating_sub(2)).copied().unwrap_or(0);
+    let mut reached = from.moved_to(first);
+    for &day in &days[start + 1..] {
+        if day - reached.day > free_gap(days_kept).max(2 * usual) {
             return Reckoning { jumped_to: days.last().copied(), ..reached };
         }
         reached = reached.moved_to(day);
@@ -64,6 +67,7 @@ mod tests {
         assert_eq!(followed(30, (1..=30).chain(700..=999), 90), (30, Some(999)));
         assert_eq!(followed(30, [-900, 29, 30, 700], 365), (30, Some(700)));
         assert_eq!(followed(30, [28, 29, 30, 35], 2), (30, Some(35)));
+        assert_eq!(followed(30, (1..=30).chain((60..=3000).step_by(30)), 90), (30, Some(3000)));
         assert_eq!(followed(30, [30, 700], 90), (30, Some(700)));
     }
 }

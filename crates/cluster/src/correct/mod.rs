@@ -5,9 +5,11 @@
 //! 3. **Commit** the swap, as one change. The catalog refuses it if the table has had a load or a correction since step 1,
 //!    or if a compaction has taken one of the segments. Then all three steps are repeated, for the new segments only.
 //!
-//! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
+//! So a correction takes effect at one instant, on exactly the rows that the table has then. It holds up loads only once they
+//! have overtaken several of its `attempts`.
 //! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
+mod attempts;
 mod files;
 mod jumps;
 mod replay;
@@ -27,6 +29,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use self::attempts::Attempts;
 pub(crate) use self::retention::NewestDays;
 use crate::copies::{Fleet, blocking, with};
 use crate::load::{Build, Delivery, Source, stretches};
@@ -36,8 +39,6 @@ use crate::{Caller, Cancellation, Coordinator, Draft, Located, WorkerNode};
 const EXAMINED_AT_ONCE: usize = 64;
 /// Segments of one partition are rewritten together, up to so many rows.
 const REWRITTEN_ROWS: u64 = 4 << 20;
-/// A later attempt has only what came during the one before, so it takes a flood of loads to use these up.
-const ATTEMPTS: usize = 100;
 
 /// What else the same change does.
 #[derive(Default)]
@@ -51,6 +52,8 @@ pub(crate) struct Besides {
     pub cancellation: Cancellation,
     /// Whose statement it is. What their transaction has added is corrected too, and committed in the same entry.
     pub writer: Option<Caller>,
+    /// It fails unless just so many rows match.
+    pub promised_rows: Option<u64>,
 }
 
 pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -81,17 +84,16 @@ impl Coordinator {
         let projections =
             projections.filter_map(|(name, it)| Some((name, correcting(plan.for_projection(it)?))));
         let (mut own, mut projections) = (correcting(plan.clone()), projections.collect_vec());
-        let mut attempts = 1..ATTEMPTS;
-        let outcome = loop {
-            match self.attempt_correction(&mut own, &mut projections, &besides).await {
-                Err(error)
-                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() =>
-                {
-                    besides.cancellation.abort_commit()
+        let mut attempts = Attempts::new(plan.table.id);
+        let outcome = async {
+            loop {
+                match self.attempt_correction(&mut own, &mut projections, &besides, attempts.mark).await {
+                    Err(error) => attempts.go_on_after(error, self, &besides.cancellation).await?,
+                    done => return done,
                 }
-                outcome => break outcome,
             }
-        };
+        }
+        .await;
         own.delivery.clear_away().await;
         outcome
     }
@@ -115,6 +117,7 @@ impl Coordinator {
         own: &mut Correcting<'_>,
         projections: &mut Vec<(&String, Correcting<'_>)>,
         besides: &Besides,
+        mark: u64,
     ) -> Result<u64> {
         self.catalog.latest().await?;
         let history = self.catalog.referenced();
@@ -141,6 +144,10 @@ impl Coordinator {
             until(has_client).await;
         };
         let rows = removed.iter().map(|id| own.matches[id]).sum();
+        if besides.promised_rows.is_some_and(|promised| promised != rows) {
+            let message = "the rows that this batch corrects were changed before its end, so it changed nothing; run it again";
+            return Err(Error::user("overtaken", message));
+        }
         let changes_nothing =
             rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none();
         // It is recorded all the same if it may be of rows that an undo brings back. A retention would find those later.
@@ -173,6 +180,7 @@ impl Coordinator {
         };
         let correction = Correction {
             basis,
+            mark,
             table: own.plan.becomes.clone(),
             removed,
             forgotten_files: files.cloned().collect(),
@@ -183,7 +191,9 @@ impl Coordinator {
         };
         let (begun, added) = own.delivery.confirm_patiently().await?;
         let counted_from = besides.expired.as_ref().map(|(_, day)| *day);
-        let record = |rewrite| replay::record(rewrite, own.delivery.apart_among(&added), counted_from);
+        let record = |rewrite| {
+            replay::record(rewrite, own.delivery.apart_among(&added), counted_from, may_get_rows_back)
+        };
         let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
         let change =
             Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };

@@ -24,6 +24,8 @@ use crate::load::{Build, Delivery};
 
 /// Each coordinator has it in memory for as long as history is kept.
 const MOST_RECORDED_BYTES: usize = 1 << 20;
+/// While rows may come back, which would be lost for good without it. It has room for the longest SQL.
+const MOST_NEEDED_BYTES: usize = 16 << 20;
 
 /// Begins the record of a deletion and the segments that take its rows' place. No `Rewrite` begins so, and an earlier
 /// release therefore takes it for one that cannot be made again.
@@ -32,14 +34,20 @@ const WITH_SEGMENTS: [u8; 10] = [0xff; 10];
 const EXPIRY: [u8; 10] = [0xfe; 10];
 
 /// What the catalog keeps of a rewrite. `apart` has the rows that it changed, if it would give other values the next time.
-pub(super) fn record(rewrite: &Rewrite, apart: Vec<SegmentId>, counted_from: Option<i64>) -> Vec<u8> {
+pub(super) fn record(
+    rewrite: &Rewrite,
+    apart: Vec<SegmentId>,
+    counted_from: Option<i64>,
+    may_get_rows_back: bool,
+) -> Vec<u8> {
     let record = match rewrite.condition {
         _ if let Some(day) = counted_from => postcard::to_stdvec(&(EXPIRY, day, rewrite)).ok(),
         _ if rewrite.is_repeatable() => postcard::to_stdvec(rewrite).ok(),
         Some(_) => postcard::to_stdvec(&(WITH_SEGMENTS, rewrite.deletion(), apart)).ok(),
         None => None,
     };
-    record.filter(|record| record.len() <= MOST_RECORDED_BYTES).unwrap_or_default()
+    let most = if may_get_rows_back { MOST_NEEDED_BYTES } else { MOST_RECORDED_BYTES };
+    record.filter(|record| record.len() <= most).unwrap_or_default()
 }
 
 struct Recorded {

@@ -15,7 +15,7 @@ use arrow::array::AsArray;
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, date32_to_datetime};
-use ballpark_catalog::{Change, History, Reckoning, Snapshot, Stored, Table};
+use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentId;
@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::replay::counted_from;
 use super::{Besides, jumps};
 use crate::load::Delivery;
 use crate::{Coordinator, exact};
@@ -199,7 +200,7 @@ impl Coordinator {
                 && let Some(expiry) = Expiry::under(expiry.retention.clone(), then, expiry.today)
                 && expiry.known.is_some()
             {
-                return self.newest_day(&snapshot, then, &expiry).await;
+                return Ok(jumps::first_day(&self.days_with_rows(&snapshot, then, &expiry, None).await?));
             }
         }
         Ok(None)
@@ -235,6 +236,27 @@ impl Coordinator {
         let rows = rows.map_err(|_| Error::transient("timeout", "its days could not be read"))??;
         let days = arrow::compute::cast(rows.column(0), &DataType::Int64)?;
         Ok(days.as_primitive::<Int64Type>().iter().flatten().collect())
+    }
+
+    /// The reckoning from before a load, if only the load's days may have led that on to the day of a later expiry.
+    pub(super) async fn bridged_from(
+        &self,
+        load: &Revision,
+        expiry: &Revision,
+        history: &History,
+    ) -> Option<Reckoning> {
+        let day = counted_from(expiry).filter(|_| load.version < expiry.version)?;
+        let (before, then) =
+            (self.catalog.at(load.version - 1).await.ok()?, self.catalog.at(expiry.version).await.ok()?);
+        let [old, table] =
+            [&before, &then].map(|it| it.tables.values().find(|table| table.id == load.table_id));
+        let (old, table) = (old?, table?);
+        let rule = Expiry::under(table.retention.clone()?, old, day - 1)?;
+        let first = rule.known.map(|day| Reckoning { day, ..Reckoning::default() });
+        let from = before.reckonings.get(&table.id).cloned().or(first)?;
+        let mut spans = load.loaded.iter().filter_map(|&id| days_of(&*history.last_seen(id)?, table));
+        let is_between = |(first, last)| first < day && from.day < last;
+        (day - from.day > jumps::free_gap(rule.days_kept()) && spans.any(is_between)).then_some(from)
     }
 
     /// Whether any of these segments has a row of that day. They need not be in the catalog.

@@ -13,28 +13,29 @@ use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
+use super::Attempts;
 use super::files::{self, FileChanges};
 use super::replay::{Replay, Without, counted_from};
 use crate::load::Delivery;
-use crate::{Backup, Coordinator};
+use crate::{Backup, Cancellation, Coordinator};
 
 pub(super) type Segments = HashMap<SegmentId, Arc<Stored>>;
 
 impl Coordinator {
     /// Returns how many rows the load had. Rows that it replaced, or that expired only because of it, come back.
     /// Its id can then be used again.
-    pub async fn undo_load(&self, table: &str, load_id: &str) -> Result<u64> {
+    pub async fn undo_load(&self, table: &str, load_id: &str, cancellation: &Cancellation) -> Result<u64> {
         // The ids of the loads that it brought would stay, and each would be acknowledged again with no rows.
         if load_id.starts_with(Backup::LOAD_ID) {
             return Err(Error::user("unsupported", "a restore cannot be undone; drop the table"));
         }
-        let (mut attempts, mut replay) = (1..super::ATTEMPTS, Replay::default());
         let table_id = self.catalog.latest().await?.table(table)?.id;
+        let (mut attempts, mut replay) = (Attempts::new(table_id), Replay::default());
         loop {
-            match self.attempt_undo(table, table_id, load_id, &mut replay).await {
-                Err(error)
-                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() => {}
-                outcome => return outcome,
+            match self.attempt_undo(table, table_id, load_id, &mut replay, attempts.mark, cancellation).await
+            {
+                Err(error) => attempts.go_on_after(error, self, cancellation).await?,
+                done => return done,
             }
         }
     }
@@ -45,6 +46,8 @@ impl Coordinator {
         table_id: u64,
         load_id: &str,
         replay: &mut Replay<'a>,
+        mark: u64,
+        cancellation: &Cancellation,
     ) -> Result<u64> {
         let now = self.catalog.latest().await?;
         let history = self.catalog.referenced();
@@ -71,6 +74,19 @@ impl Coordinator {
         };
         let mut are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
         // Nor may rows stay away that expired only because of it.
+        let (kept, mut unfounded, mut reckoning) = (standing(&revisions), HashSet::new(), None);
+        let is_gone = |it: &&Arc<Revision>| {
+            it.version == load.version || kept.binary_search_by_key(&it.version, |it| it.version).is_err()
+        };
+        for gone in Vec::from_iter(revisions.iter().filter(is_gone)) {
+            for expiry in &revisions {
+                let Some(before) = self.bridged_from(gone, expiry, &history).await else { continue };
+                unfounded.insert(expiry.version);
+                if gone.version == load.version {
+                    (are_stale, reckoning) = (true, Some(before));
+                }
+            }
+        }
         for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
             are_stale = are_stale
                 || self.has_row_of(&self.with_segments(table, &loaded, &now).await, day, &now).await?;
@@ -81,7 +97,7 @@ impl Coordinator {
         } else {
             let first = first_to_replay(&revisions, at).ok_or_else(too_old)?;
             let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
-            others.retain(|it| it.version != load.version);
+            others.retain(|it| it.version != load.version && !unfounded.contains(&it.version));
             let without = Without {
                 load: &load,
                 start,
@@ -101,6 +117,7 @@ impl Coordinator {
                 .collect(),
             forgotten_files: forgotten,
             undone_load: Some(load_id.into()),
+            mark,
             ..Correction::of(table)
         };
         // Nothing is cleared away after a failure, since earlier snapshots need these files. Nobody has looked after them
@@ -112,6 +129,11 @@ impl Coordinator {
         let (begun, added) = delivery.confirm_patiently().await?;
         let change =
             Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
+        let change = match reckoning {
+            Some(reckoning) => Change::Together(vec![change, Change::Reckon { table_id, reckoning }]),
+            None => change,
+        };
+        cancellation.begin_commit()?;
         self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
     }
 

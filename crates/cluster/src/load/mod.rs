@@ -56,7 +56,7 @@ pub use self::request::LoadRequest;
 pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;
 pub(crate) use self::spool::{from_ipc, to_ipc};
-use crate::{Caller, Coordinator};
+use crate::{Caller, Cancellation, Coordinator};
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
 const MOST_LOADS_AT_ONCE: usize = 32;
@@ -145,20 +145,21 @@ impl Coordinator {
     /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced on enough
     /// hosts and every later query will see them. A repeated load is only read, to see that it has the same rows.
     pub async fn load(&self, request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
-        self.load_telling(request, rows, || Ok(())).await
+        self.load_telling(request, rows, &Cancellation::default()).await
     }
 
-    /// Until it has called `before_commit`, dropping this changes nothing.
-    pub(crate) async fn load_telling(
+    /// Until it has told `cancellation` of its commit, dropping this changes nothing.
+    pub async fn load_telling(
         &self,
         mut request: LoadRequest,
         rows: Rows<'_>,
-        before_commit: impl FnOnce() -> Result<()>,
+        cancellation: &Cancellation,
     ) -> Result<Loaded> {
         let _turn = self.loads.admit(request.writer.as_ref()).await?;
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        require_load_id(&id)?;
         request.table_id = self.table_loaded(&request.table, &id, request.since).or(request.table_id);
         let (writer, identity) = (request.writer.as_ref(), (id.as_str(), request.id_is_random));
         request.table = self.name_now(&request.table, request.table_id, identity, writer, &snapshot);
@@ -185,6 +186,9 @@ impl Coordinator {
         }
         drop(history);
         expected?;
+        request.since.map_or(Ok(()), |since| {
+            self.catalog.referenced().require_not_overtaken(&table.name, &id, since)
+        })?;
         self.require_hosts(&snapshot)?;
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
@@ -203,7 +207,7 @@ impl Coordinator {
             let carried = self.refreshes_for(&table, delivery.placed()).await;
             self.require_writer(request.writer.as_ref(), &request.table)?;
             self.require_reader(request.writer.as_ref(), &table.name)?;
-            before_commit()?;
+            cancellation.begin_commit()?;
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
             self.witness_load(loaded.snapshot).await.map(|()| loaded)
@@ -282,6 +286,14 @@ impl Coordinator {
     pub fn allowed_sources(&self) -> &Places {
         &self.loads.places
     }
+}
+
+/// An empty one comes of a variable that was never set, and would make every later load of the same rows a repeat.
+fn require_load_id(id: &str) -> Result<()> {
+    if id.is_empty() {
+        return Err(Error::user("bad_request", "a load id cannot be empty; give one, or leave it out"));
+    }
+    Ok(())
 }
 
 impl Loaded {

@@ -39,7 +39,9 @@ impl Coordinator {
         if known.is_none() {
             draft.create_table(id, table.clone(), false);
         }
-        draft.add(id, &table, added, &[]);
+        if count > 0 {
+            draft.add(id, &table, added, &[]);
+        }
         Ok((id, count))
     }
 

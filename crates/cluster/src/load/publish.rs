@@ -8,13 +8,13 @@ use ballpark_catalog::{
 };
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Statement, Write};
-use ballpark_sql::quoted;
+use ballpark_sql::{column_type_name, quoted};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Delivery, Loaded};
 use crate::correct::Besides;
-use crate::{Caller, Coordinator, Role};
+use crate::{Caller, Cancellation, Coordinator, Role};
 
 /// With `replacing` misspelt, it would add rows to those that they were to replace.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct Publish {
     /// Whether rows for which the condition of `replacing` does not hold are added too. Otherwise they refuse the load.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_outside_range: bool,
+    /// Whether the table is first given the staged columns that it lacks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub adds_columns: bool,
 }
 
 /// The code of the error that refuses a replacement whose rows do not all meet its condition.
@@ -50,7 +53,13 @@ pub enum Replacing {
 
 impl Coordinator {
     /// Like a load, it counts once however often it is repeated.
-    pub async fn publish(&self, table: &str, request: Publish, writer: &Caller) -> Result<Loaded> {
+    pub async fn publish(
+        &self,
+        table: &str,
+        request: Publish,
+        writer: &Caller,
+        cancellation: &Cancellation,
+    ) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
         let Publish {
             staging,
@@ -63,7 +72,9 @@ impl Coordinator {
             files_seen,
             replacing,
             allow_outside_range,
+            adds_columns,
         } = request;
+        super::require_load_id(&load_id)?;
         let identity = digest.wrapping_add(match &replacing {
             None => 0,
             Some(Replacing::All) => 1,
@@ -72,7 +83,11 @@ impl Coordinator {
         let staging = staging_name(table, &staging);
         let table_id = self.table_loaded(table, &load_id, since).or(table_id);
         let table = &self.name_now(table, table_id, (&load_id, id_is_random), Some(writer), &snapshot);
+        let rows = snapshot.tables.get(&staging).map_or(0, |staged| staged.rows());
         let publishing = async {
+            since.map_or(Ok(()), |since| {
+                self.catalog.referenced().require_not_overtaken(table, &load_id, since)
+            })?;
             self.require_hosts(&snapshot)?;
             self.require_reader(Some(writer), &staging)?;
             let publication = Publication {
@@ -93,21 +108,59 @@ impl Coordinator {
                 self.require_within_range(&publication, condition).await?;
             }
             self.require_writer(Some(writer), table)?;
+            if adds_columns {
+                self.add_columns(&publication.table, writer).await?;
+            }
+            cancellation.begin_commit()?;
             match &replacing {
                 Some(replacing) => self.replace(publication, replacing).await,
                 None => self.append_staged(&publication).await,
             }
         };
-        let published = match self.catalog.receipt(table, &load_id) {
-            Some(_) => false,
-            None => match publishing.await {
-                Err(error) if self.catalog.receipt(table, &load_id).is_none() => return Err(error),
-                outcome => outcome.unwrap_or(false),
-            },
+        let outcome =
+            if self.catalog.receipt(table, &load_id).is_some() { Ok(false) } else { publishing.await };
+        // Its table may have been renamed or dropped since it went in.
+        let load = self.catalog.referenced().load_after(table, &load_id, snapshot.version).cloned();
+        let known = self.catalog.known();
+        let table = &self.name_now(
+            table,
+            load.as_ref().map(|it| it.table_id).or(table_id),
+            (&load_id, false),
+            None,
+            &known,
+        );
+        let loaded = match outcome {
+            Ok(true) => {
+                let version =
+                    self.catalog.receipt(table, &load_id).map(|it| it.version).or(load.map(|it| it.version));
+                Loaded { rows, snapshot: version.unwrap_or(known.version), repeated: false }
+            }
+            Err(error) if self.catalog.receipt(table, &load_id).is_none() => return Err(error),
+            _ => Loaded::earlier(&self.catalog, table, &load_id, identity)?,
         };
-        let loaded =
-            Loaded { repeated: !published, ..Loaded::earlier(&self.catalog, table, &load_id, identity)? };
         self.witness_load(loaded.snapshot).await.map(|()| loaded)
+    }
+
+    /// It comes once the rows are staged and have passed every check, so that a load which fails leaves its table as it was.
+    async fn add_columns(&self, wanted: &Definition, writer: &Caller) -> Result<()> {
+        let lacking = || {
+            let has = self.catalog.known().tables.get(&wanted.name)?.schema.clone();
+            wanted.schema.fields().strip_prefix(&has.fields()[..]).filter(|new| !new.is_empty())
+        };
+        let Some(new) = lacking() else { return Ok(()) };
+        let additions =
+            new.iter().map(|it| format!("ADD COLUMN {} {}", quoted(it.name()), column_type_name(it)));
+        let sql = format!("ALTER TABLE {} {}", quoted(&wanted.name), Vec::from_iter(additions).join(", "));
+        let altering = async {
+            let mut plan = correction_in(self.plan(&sql, writer).await?)?;
+            if wanted.schema.fields().strip_suffix(new) != Some(&plan.table.schema.fields()[..]) {
+                return Err(Error::user("table_changed", "the table changed during the load; run it again"));
+            }
+            plan.becomes = wanted.clone();
+            self.correct(&plan, Besides::default()).await
+        };
+        // Another load may have brought the same columns meanwhile.
+        altering.await.map(drop).or_else(|error| if lacking().is_none() { Ok(()) } else { Err(error) })
     }
 
     /// Returns whether it was this call that put the rows in.
@@ -207,9 +260,13 @@ impl Coordinator {
             ballpark_sql::afford_tokens(&sql)?;
             ballpark_plan::plan_avoiding(&Default::default(), &sql, &snapshot, SystemTime::now())
         };
-        match self.plan_aside(&Caller::new(&self.name, Role::Admin), planning).await? {
-            Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
-            _ => Err(Error::bug("a DELETE was planned as something else")),
-        }
+        correction_in(self.plan_aside(&Caller::new(&self.name, Role::Admin), planning).await?)
+    }
+}
+
+fn correction_in(statement: Statement) -> Result<CorrectionPlan> {
+    match statement {
+        Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
+        _ => Err(Error::bug("a correction was planned as something else")),
     }
 }

@@ -36,6 +36,8 @@ pub struct LoadRequest {
     pub staging: Option<String>,
     /// The id of that load.
     pub part_of: Option<String>,
+    /// The part may have columns that its table lacks, which are added when it is published.
+    pub adds_columns: bool,
     /// The columns that its table had when a statement matched the rows to them by their order. It must still have those.
     pub planned: Option<SchemaRef>,
     /// Whoever must still be allowed to write the table once the rows have come. `None` for the cluster itself.
@@ -61,6 +63,7 @@ impl Default for LoadRequest {
             writer: None,
             staging,
             part_of: None,
+            adds_columns: false,
             planned: None,
         }
     }
@@ -81,7 +84,7 @@ impl LoadRequest {
                 return Err(Error::user("table_changed", message));
             }
             (None, _) => self.defining()?,
-            (Some(table), None) => self.matching(table.definition())?,
+            (Some(table), None) => self.matching(self.widened(table.definition())?)?,
             (Some(table), Some(former)) => self
                 .matching(former.clone())
                 .or_else(|_| self.matching(table.definition()).map(|now| renamed_from(&former, now)))?,
@@ -120,6 +123,16 @@ impl LoadRequest {
         let time_column = column(&schema, "time column", &self.time_column)?;
         let table = Definition { name: self.table.clone(), schema, shard_key, time_column };
         table.require_fit_time_column().map(|()| table)
+    }
+
+    fn widened(&self, table: Definition) -> Result<Definition> {
+        if !self.adds_columns || self.staging.is_none() {
+            return Ok(table);
+        }
+        let sent = stored_schema(&self.schema)?;
+        let new = sent.fields().iter().filter(|field| find_column(&table.schema, field.name()).is_none());
+        let schema = Schema::new(Vec::from_iter(table.schema.fields().iter().chain(new).cloned())).into();
+        Ok(Definition { schema, ..table })
     }
 
     /// The table's definition, if this load says nothing against it.

@@ -329,7 +329,7 @@ impl Coordinator {
         };
         move || match demand {
             Some(demand) => projection::show(&snapshot, &demand).map(Statement::Listing),
-            None => access::plan(&caller, &avoided, &sql, &snapshot, now),
+            None => access::plan(&caller, &avoided, &sql, &snapshot, caller.now(now)),
         }
     }
 

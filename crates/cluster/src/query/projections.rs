@@ -88,7 +88,7 @@ impl Run {
 
     async fn plan_on(&self, snapshot: Arc<Snapshot>) -> Result<Reading> {
         let (sql, avoided) = (self.request.sql.clone(), self.request.avoided());
-        let now = self.publisher.bookmark().asked;
+        let now = self.caller.now(self.publisher.bookmark().asked);
         let planning = move || ballpark_plan::plan_avoiding(&avoided, &sql, &snapshot, now);
         let statement = match self.coordinator.queries.planner.plan(self.urgent, planning).await? {
             Statement::ExplainAnalyze(inner) => *inner,

@@ -90,6 +90,8 @@ pub(super) struct Feed {
     updates: broadcast::Receiver<Update>,
     pub latest: Arc<Mutex<Update>>,
     pub began: Instant,
+    /// For noting its age in its token. A resumed query has none, since its client takes a new token for progress.
+    secret: Option<[u8; 32]>,
     cancellation: Cancellation,
     refocus: LatestRefocus,
     reach: LatestReach,
@@ -136,6 +138,7 @@ impl Publisher {
             (LatestRefocus::default(), request.cancellation.clone().unwrap_or_default());
         let reach = LatestReach::default();
         let feed = Feed {
+            secret: request.resume.is_none().then_some(secret),
             updates: receiver,
             latest: latest.clone(),
             began,
@@ -476,6 +479,9 @@ impl Feed {
                 if last.state.is_final() {
                     last.answer = answer;
                     break;
+                }
+                if let Some(aged) = self.secret.and_then(|secret| Bookmark::aged(&last.resume, &secret, last.elapsed)) {
+                    last.resume = aged;
                 }
                 yield Update { answer, ..last.clone() };
                 (seq, due) = (seq + 1, Instant::now() + HEARTBEAT);

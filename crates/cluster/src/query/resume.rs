@@ -111,6 +111,13 @@ impl Bookmark {
         BASE64_URL_SAFE_NO_PAD.encode(token)
     }
 
+    /// The token of a query that has reached this age, if that is too long after its last round for the old one to tell.
+    pub fn aged(token: &str, secret: &[u8], age: Duration) -> Option<String> {
+        let noted_by = age.checked_sub(LONGEST_MOVE / 5)?;
+        let bookmark = Self::verify(token, secret).filter(|it| it.age_at_round < noted_by)?;
+        Some(Self { age_at_round: age, ..bookmark }.seal(secret))
+    }
+
     pub fn open(token: &str, secret: &[u8], sql: &str, caller: &Caller) -> Result<Self> {
         let refusal =
             |why: &str| Error::user("bad_resume", format!("{why}; send the query again without it"));

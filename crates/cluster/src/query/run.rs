@@ -210,7 +210,7 @@ impl Run {
                     && self.publisher.latest().inputs.len() >= 3 =>
             {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-                let (now, code) = (self.publisher.bookmark().asked, error.code.clone());
+                let (now, code) = (self.caller.now(self.publisher.bookmark().asked), error.code.clone());
                 let plan = move || ballpark_plan::plan_cautiously(&sql, &snapshot, now, &code);
                 match self.coordinator.queries.planner.plan(self.urgent, plan).await {
                     Ok(Some(plan)) => Ending::Exact(self.start_again(&plan).await?),
@@ -247,7 +247,7 @@ impl Run {
     /// Starts again on the exact-only path, which shares the groups out among workers and their disks.
     async fn start_again_exactly(&mut self, reason: &'static str) -> Result<RecordBatch> {
         let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-        let now = self.publisher.bookmark().asked;
+        let now = self.caller.now(self.publisher.bookmark().asked);
         let plan = move || ballpark_plan::plan_exactly_at(&sql, &snapshot, reason, now);
         let plan = self.coordinator.queries.planner.plan(Priority::Background, plan).await?;
         self.start_again(&plan).await

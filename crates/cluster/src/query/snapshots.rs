@@ -1,7 +1,7 @@
 //! Which snapshot a statement reads: the newest, its transaction's, or the one that it had before it was resumed.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use ballpark_catalog::{Fingerprint, Snapshot};
 use ballpark_error::{Error, Result};
@@ -14,12 +14,20 @@ use crate::{Caller, Coordinator, Role};
 pub struct SnapshotId {
     version: u64,
     fingerprint: Fingerprint,
+    taken: SystemTime,
+}
+
+impl Caller {
+    /// What `now()` is in a statement that was asked then. It stands still with a transaction's snapshot.
+    pub(super) fn now(&self, asked: SystemTime) -> SystemTime {
+        self.snapshot.map_or(asked, |id| id.taken)
+    }
 }
 
 impl Coordinator {
     pub async fn newest_snapshot_id(&self) -> Result<SnapshotId> {
         let version = self.newest_snapshot(false).await?.version;
-        Ok(SnapshotId { version, fingerprint: self.catalog.fingerprint(version) })
+        Ok(SnapshotId { version, fingerprint: self.catalog.fingerprint(version), taken: SystemTime::now() })
     }
 
     pub(super) async fn snapshot_for(&self, caller: &Caller, may_leave: bool) -> Result<Arc<Snapshot>> {
@@ -48,13 +56,20 @@ impl Coordinator {
     }
 
     pub(super) async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
-        let id = SnapshotId { version: bookmark.snapshot, fingerprint: bookmark.fingerprint };
+        let id = SnapshotId {
+            version: bookmark.snapshot,
+            fingerprint: bookmark.fingerprint,
+            taken: bookmark.asked,
+        };
         let snapshot = self.snapshot_at(id).await?;
         let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
         Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
-    async fn snapshot_at(&self, SnapshotId { version, fingerprint }: SnapshotId) -> Result<Arc<Snapshot>> {
+    async fn snapshot_at(
+        &self,
+        SnapshotId { version, fingerprint, .. }: SnapshotId,
+    ) -> Result<Arc<Snapshot>> {
         let snapshot = self.catalog.at(version).await?;
         if !self.catalog.fingerprint(snapshot.version).matches(fingerprint) {
             let message =

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::write::with_advice;
+use crate::transaction::Deferred;
 use crate::{Caller, Cancellation, Coordinator, Draft, Role};
 
 pub(super) enum Query {
@@ -205,12 +206,18 @@ impl Coordinator {
             },
             Change::DropTable { name } => match snapshot.table(&name) {
                 Ok(table) => {
-                    draft.drop_table(table.id);
+                    match draft.has_made(table.id) {
+                        true => draft.drop_table(table.id),
+                        false => draft.defer(Deferred::Define(Change::DropTable { name }.into())),
+                    }
                     return Ok(());
                 }
                 Err(error) => error,
             },
-            _ => return Err(Error::bug("a lasting change was to wait in a draft")),
+            lasting => {
+                draft.defer(Deferred::Define(lasting.into()));
+                return Ok(());
+            }
         };
         self.witness_nothing().await.and(Err(refusal))
     }

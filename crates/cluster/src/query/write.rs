@@ -2,17 +2,18 @@
 //! it is never resumed. While its client is out of reach, the work that leads up to the change is put off.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{AccessChange, Change, Definition, NO_TABLE, require_table_name};
 use ballpark_error::{Error, Result};
 use ballpark_exact::checked_pieces;
-use ballpark_plan::{CorrectionPlan, ExactPlan, Write};
+use ballpark_plan::{CorrectionPlan, ExactPlan, Statement, Write};
 use futures::{StreamExt, stream};
 
 use super::run::{Run, overdue, until};
 use crate::correct::Besides;
+use crate::transaction::Deferred;
 use crate::{Caller, Cancellation, Coordinator, Draft, LoadRequest, Role, Rows};
 
 /// Whatever can lose rows takes the role that may drop a table.
@@ -67,7 +68,32 @@ impl Run {
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
         let changing = Box::pin(self.change(write, draft, timeout, cancellation, has_client));
-        coordinator.change_unless_cut_off(changing, cancellation).await
+        match coordinator.change_unless_cut_off(changing, cancellation).await {
+            Err(error) if ["table_exists", "table_changed"].contains(&error.code.as_str()) => {
+                let outcome = self.nothing_left_to_do().await.ok_or(error)?;
+                coordinator.witness_nothing().await.map(|()| outcome)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The outcome of a statement with IF NOT EXISTS or IF EXISTS, if somebody else has done its work meanwhile.
+    async fn nothing_left_to_do(&self) -> Option<String> {
+        let Self { coordinator, caller, request, urgent, .. } = self;
+        let now = caller.with_own_changes(coordinator.catalog.known()).ok()?;
+        let planning = coordinator.planning(request, caller.sight_of(&now, &now), SystemTime::now(), caller);
+        let Statement::Write(write) = coordinator.queries.planner.plan(*urgent, planning).await.ok()? else {
+            return None;
+        };
+        match *write {
+            Write::Nothing { outcome } => Some(outcome),
+            Write::Correct(CorrectionPlan { table, becomes, rewrite: None, .. })
+                if table.definition() == becomes =>
+            {
+                Some(format!("altered {}", becomes.name))
+            }
+            _ => None,
+        }
     }
 
     /// Until its commit has begun, dropping this changes nothing.
@@ -84,11 +110,16 @@ impl Run {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
             Write::Define { change: Change::CreateView { name, view, or_replace }, outcome }
-                if let Some(draft) = draft =>
+                if let Some(draft) = draft
+                    && !self.snapshot.views.contains_key(name) =>
             {
                 require_table_name(name)?;
                 self.snapshot.require_unused(name)?;
                 draft.create_view(name, view, *or_replace);
+                Ok(outcome.clone())
+            }
+            Write::Define { change, outcome } if let Some(draft) = draft => {
+                draft.defer(Deferred::Define(change.clone().into()));
                 Ok(outcome.clone())
             }
             Write::Define { change, outcome } => coordinator
@@ -104,7 +135,18 @@ impl Run {
                 };
                 let correcting = async {
                     match draft {
-                        Some(draft) => coordinator.correct_in_draft(draft, plan).await,
+                        Some(draft) if draft.can_take(plan) => {
+                            coordinator.correct_in_draft(draft, plan).await
+                        }
+                        Some(draft) => {
+                            let rows = match plan.rewrite.is_some() && plan.becomes == plan.table.definition()
+                            {
+                                true => Some(plan.table.rows() - coordinator.count_unmatched(plan).await?),
+                                false => None,
+                            };
+                            draft.defer(Deferred::Correct(plan.clone().into(), rows));
+                            Ok(rows.unwrap_or(0))
+                        }
                         None => coordinator.correct(plan, besides).await,
                     }
                 };
@@ -118,6 +160,9 @@ impl Run {
                 })
             }
             Write::Append { table, rows, creates, closing } => {
+                if let Some(draft) = draft {
+                    draft.note_sources(rows.inputs.iter().map(|input| &input.table), &self.snapshot);
+                }
                 let overdue = overdue(timeout, self.urgent.age());
                 let rows = tokio::select! {
                     rows = self.select(rows, &has_client) => rows?,
@@ -198,7 +243,7 @@ impl Run {
         };
         let (coordinator, rows) = (&self.coordinator, stream::iter(checked_pieces(rows, usize::MAX)).boxed());
         if draft.is_none() && closing.is_empty() {
-            let loading = coordinator.load_telling(request, Rows::Sent(rows), || cancellation.begin_commit());
+            let loading = coordinator.load_telling(request, Rows::Sent(rows), cancellation);
             return Ok(loading.await?.rows);
         }
         // The rows and their grants are a transaction, even outside one.

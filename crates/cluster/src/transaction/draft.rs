@@ -1,10 +1,12 @@
 //! What a transaction has added and not yet committed. Nothing here does any I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ballpark_catalog::{AccessChange, Change, Definition, Placed, Provenance, Snapshot, View};
+use ballpark_catalog::{AccessChange, Change, Definition, PUBLIC, Placed, Provenance, Snapshot, View};
 use ballpark_error::{Error, Result};
+use ballpark_plan::CorrectionPlan;
+use ballpark_sql::{may_name, views};
 use ballpark_storage::SegmentId;
 use parking_lot::Mutex;
 
@@ -18,9 +20,19 @@ pub struct Draft(Arc<Mutex<State>>);
 struct State {
     tables: Vec<Written>,
     views: Vec<NewView>,
+    last: Option<Deferred>,
+    /// What its rows may be copies of, each with its readers at the time.
+    sources: BTreeMap<String, BTreeSet<String>>,
     /// They keep the sweep from its files.
     spared: Vec<Spared>,
     has_committed: bool,
+}
+
+/// A lasting change whose client waits for its reply before it says whether to commit.
+pub(crate) enum Deferred {
+    Define(Box<Change>),
+    /// With the number of rows that its client has been told, if any.
+    Correct(Box<CorrectionPlan>, Option<u64>),
 }
 
 struct NewView {
@@ -55,7 +67,7 @@ pub(crate) struct Added {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         let state = self.0.lock();
-        state.tables.is_empty() && state.views.is_empty()
+        state.tables.is_empty() && state.views.is_empty() && state.last.is_none()
     }
 
     /// Of the tables and views that it would change.
@@ -77,6 +89,19 @@ impl Draft {
 
     pub(crate) fn mark_committed(&self) {
         *self.0.lock() = State { has_committed: true, ..State::default() };
+    }
+
+    pub(crate) fn defer(&self, last: Deferred) {
+        self.0.lock().last = Some(last);
+    }
+
+    pub(super) fn take_deferred(&self) -> Option<Deferred> {
+        self.0.lock().last.take()
+    }
+
+    /// Whether the correction is of a table that it has made, and can wait in it.
+    pub(crate) fn can_take(&self, plan: &CorrectionPlan) -> bool {
+        plan.becomes.name == plan.table.name && self.has_made(plan.table.id)
     }
 
     pub(crate) fn has_made(&self, table_id: u64) -> bool {
@@ -125,6 +150,33 @@ impl Draft {
         written.readers.get_or_insert_with(|| planned_on.access.readers_of(&table.name).clone());
     }
 
+    /// Of rows that were read from these tables, through any view.
+    pub(crate) fn note_sources<'a>(
+        &self,
+        tables: impl Iterator<Item = &'a String>,
+        planned_on: &'a Snapshot,
+    ) {
+        let (mut names, mut views) = (Vec::from_iter(tables), Vec::from_iter(planned_on.views.iter()));
+        while let Some(name) = names.pop() {
+            names.extend(views.extract_if(.., |(_, view)| may_name(view, name)).map(|(name, _)| name));
+            let readers = planned_on.access.readers_of(name).iter().cloned();
+            self.0.lock().sources.entry(name.clone()).or_default().extend(readers);
+        }
+    }
+
+    /// Nobody who alters a table can know of its views. This plans them.
+    pub(super) fn require_same_meanings(&self, shared: &Snapshot) -> Result<()> {
+        let own = self.laid_over(shared)?;
+        let has_changed = |view| views::bind(view, &own).is_ok_and(|binding| binding.meaning != view.meaning);
+        match self.names().into_iter().find(|name| own.views.get(name).is_some_and(has_changed)) {
+            Some(name) => Err(overtaken(Error::user(
+                "overtaken",
+                format!("the view {name} has come to mean other columns"),
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn segments_of(&self, id: u64, is_wanted: impl Fn(&Placed) -> bool) -> Vec<Placed> {
         let state = self.0.lock();
         let segments = state.tables.iter().filter(|it| it.id == id).flat_map(|it| &it.segments);
@@ -141,6 +193,12 @@ impl Draft {
     /// What would commit it. Fails if somebody else's change stands in its way.
     pub(super) fn changes(&self, shared: &Snapshot) -> Result<Vec<Change>> {
         let (mut state, mut changes) = (self.0.lock(), Vec::new());
+        for (name, then) in &state.sources {
+            let now = shared.access.readers_of(name);
+            if !now.contains(PUBLIC) && !then.is_subset(now) {
+                return Err(overtaken(Error::user("overtaken", "a grant on what it has copied was revoked")));
+            }
+        }
         for written in &mut state.tables {
             written.fit_to(shared)?;
             changes.extend(written.changes(shared.version));
@@ -160,6 +218,10 @@ impl Draft {
 
     /// It has the version of `shared`, whose files a reader of it needs.
     pub(super) fn laid_over(&self, shared: &Snapshot) -> Result<Snapshot> {
+        if self.0.lock().last.is_some() {
+            let message = "the change before this statement must end its batch; send it by itself, or last";
+            return Err(Error::user("unsupported", message));
+        }
         let mut own = shared.clone();
         for change in self.changes(shared)? {
             own.amend(&change);

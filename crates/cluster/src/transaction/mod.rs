@@ -5,7 +5,8 @@
 //! repair: the draft is forgotten, and the sweep removes its files.
 //!
 //! A change to what others can see, such as a DELETE, cannot wait in a draft, since the next load would outdate it. It is
-//! *lasting*: it commits at once, and takes the draft along in the same entry.
+//! *lasting*: it ends its transaction, and takes the draft along in the same entry. If its client may yet go on, it is only
+//! counted, and is made at the commit.
 
 mod draft;
 
@@ -17,8 +18,9 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{Statement, Write};
 use itertools::Itertools;
 
-pub(crate) use self::draft::Added;
 pub use self::draft::Draft;
+pub(crate) use self::draft::{Added, Deferred};
+use crate::correct::Besides;
 use crate::load::Delivery;
 use crate::{Caller, Cancellation, Coordinator};
 
@@ -65,8 +67,8 @@ impl InTransaction {
     pub(crate) fn admit(&self, change: &Statement, snapshot: &Snapshot) -> Result<Option<Draft>> {
         let effect = self.effect(change, snapshot);
         (self.permit)(effect)?;
-        let is_alone = self.is_last && self.draft.is_empty();
-        Ok((effect != Effect::Lasting && !is_alone).then(|| self.draft.clone()))
+        let commits_itself = self.is_last && (effect == Effect::Lasting || self.draft.is_empty());
+        Ok((!commits_itself).then(|| self.draft.clone()))
     }
 
     fn effect(&self, change: &Statement, snapshot: &Snapshot) -> Effect {
@@ -83,7 +85,7 @@ impl InTransaction {
                 Write::Nothing { .. } | Write::SameLayout { .. } => Effect::None,
                 Write::Append { creates: true, .. } => Effect::Private,
                 Write::Append { .. } => Effect::NewRows,
-                Write::Correct(plan) if plan.becomes.name == plan.table.name => of_table(&plan.table.name),
+                Write::Correct(plan) if self.draft.can_take(plan) => Effect::Private,
                 Write::Define { change: Change::CreateView { name, .. }, .. }
                     if !snapshot.views.contains_key(name) =>
                 {
@@ -128,6 +130,18 @@ impl Coordinator {
     }
 
     async fn offer_draft(&self, draft: &Draft, writer: &Caller, cancellation: &Cancellation) -> Result<()> {
+        match draft.take_deferred() {
+            Some(Deferred::Define(change)) => self.define_for(writer, *change, cancellation).await?,
+            Some(Deferred::Correct(plan, promised_rows)) => {
+                let (writer, cancellation) = (Some(writer.clone()), cancellation.clone());
+                self.correct(&plan, Besides { writer, cancellation, promised_rows, ..Besides::default() })
+                    .await?;
+            }
+            None => {}
+        }
+        if draft.is_empty() {
+            return Ok(());
+        }
         let Some((table, segments, load_id)) = draft.first_load() else {
             let parts = self.confirm_draft(draft, writer, &*self.catalog.latest().await?, &[]).await?;
             cancellation.begin_commit()?;
@@ -155,6 +169,10 @@ impl Coordinator {
     ) -> Result<Vec<Change>> {
         draft.names().iter().try_for_each(|name| self.require_writer(Some(writer), name))?;
         let mut changes = draft.changes(snapshot)?;
+        if changes.iter().any(|change| matches!(change, Change::CreateView { .. })) {
+            let (draft, snapshot) = (draft.clone(), snapshot.clone());
+            self.plan_aside(writer, move || draft.require_same_meanings(&snapshot)).await?;
+        }
         for change in &mut changes {
             let Change::Load { table, segments, refreshes: carried, .. } = change else { continue };
             let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());

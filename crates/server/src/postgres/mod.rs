@@ -183,6 +183,8 @@ fn value_bytes(prepared: &Prepared, bound: &str) -> Option<usize> {
 
 struct Portal {
     sql: String,
+    /// That of its transaction, when it was opened.
+    stage: u64,
     value_bytes: Option<usize>,
     formats: Vec<i16>,
     described: Described,
@@ -360,7 +362,13 @@ impl Conversation {
             asked_types: Vec::new(),
             described: Described::default(),
         };
-        keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
+        keep(
+            &mut self.statements,
+            name.unwrap_or_default(),
+            prepared,
+            MAX_STATEMENTS,
+            "duplicate_statement",
+        )?;
         Ok(Out::ParseComplete(ParseComplete::new()))
     }
 
@@ -385,6 +393,7 @@ impl Conversation {
         }
         let sql = prepared.bound(given.into_iter(), &types)?;
         let portal = Portal {
+            stage: self.session.stage(),
             value_bytes: value_bytes(prepared, &sql),
             sql,
             formats: bind.result_column_format_codes,
@@ -392,7 +401,13 @@ impl Conversation {
             reply: None,
         };
         self.make_room(portal.sql.len())?;
-        keep(&mut self.portals, bind.portal_name.unwrap_or_default(), portal, MAX_PORTALS)?;
+        keep(
+            &mut self.portals,
+            bind.portal_name.unwrap_or_default(),
+            portal,
+            MAX_PORTALS,
+            "duplicate_cursor",
+        )?;
         Ok(Out::BindComplete(BindComplete::new()))
     }
 
@@ -541,6 +556,7 @@ impl Conversation {
             }
             Cursor::Declare { name, query } => {
                 let portal = Portal {
+                    stage: self.session.stage(),
                     sql: query.into(),
                     value_bytes: None,
                     formats: Vec::new(),
@@ -550,7 +566,7 @@ impl Conversation {
                 };
                 self.make_room(portal.sql.len())?;
                 self.make_room_for_rows(portal.reply.as_ref().and_then(|reply| reply.rows.as_ref()))?;
-                keep(&mut self.portals, name, portal, MAX_PORTALS)?;
+                keep(&mut self.portals, name, portal, MAX_PORTALS, "duplicate_cursor")?;
                 Reply::tag("DECLARE CURSOR")
             }
             Cursor::Fetch { name, count } => {
@@ -571,8 +587,7 @@ impl Conversation {
                 Reply { rows: Some(rows.slice(0, count)), unread, ..Reply::tag(&format!("FETCH {count}")) }
             }
             Cursor::CloseAll => {
-                // A portal may be running this very statement.
-                self.portals.retain(|_, portal| text::verb(&portal.sql) == "CLOSE");
+                self.close_portals_from(0);
                 Reply::tag("CLOSE CURSOR ALL")
             }
             Cursor::Close { name } => {
@@ -591,6 +606,9 @@ impl Conversation {
             reply = cancel.until_commit(&statement, self.session.run(sql, next, &statement)) => reply?,
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
+        if let Some(stage) = reply.closes {
+            self.close_portals_from(stage);
+        }
         match reply.forgets.take() {
             Some(name) if name == "all" => self.statements.clear(),
             Some(name) => drop(self.statements.remove(&name)),
@@ -600,6 +618,13 @@ impl Conversation {
             self.wire.send(wire::notice(notice)).await?;
         }
         Ok(reply)
+    }
+
+    /// All but the one that is running.
+    fn close_portals_from(&mut self, stage: u64) {
+        self.portals.retain(|name, portal| {
+            portal.stage < stage || self.moved.first() == Some(name) && portal.reply.is_none()
+        });
     }
 
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
@@ -663,7 +688,19 @@ fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T
     kept.get_mut(name).ok_or_else(missing)
 }
 
-fn keep<T>(kept: &mut HashMap<String, T>, name: String, value: T, limit: usize) -> Result<()> {
+fn keep<T>(
+    kept: &mut HashMap<String, T>,
+    name: String,
+    value: T,
+    limit: usize,
+    code_if_taken: &str,
+) -> Result<()> {
+    if !name.is_empty() && kept.contains_key(&name) {
+        return Err(Error::user(
+            code_if_taken,
+            format!("\"{name}\" already exists; close it first, or choose another name"),
+        ));
+    }
     if name.len() > MAX_NAME_BYTES {
         return Err(Error::user("too_large", format!("a name is limited to {MAX_NAME_BYTES} bytes")));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::Setting;
-use ballpark_cluster::{Caller, Cancellation, SnapshotId, Unread};
+use ballpark_cluster::{Caller, Cancellation, Unread};
 use ballpark_error::{Error, Result};
 use ballpark_sql::{ParameterType, TimeKind};
 use pgwire::messages::response::TransactionStatus;
@@ -17,7 +17,7 @@ use super::settings::{Assignment, Isolation, Modes, Settings, Shown};
 use super::transaction::{Next, Transaction, only_reads};
 use super::{copy, pg_catalog, values};
 use crate::earshot::Earshot;
-use crate::gateway::{Gateway, check_length};
+use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
 use crate::precision::{Precision, unknown_setting};
 use crate::text;
 use crate::whole::Whole;
@@ -28,6 +28,8 @@ pub struct Session {
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
     settings: Settings,
+    /// What an admin had set for its user when the connection began.
+    usual: Precision,
     transaction: Transaction,
     /// Who ran the last change. A rollback is recorded in their name, even if its cause is that their token is gone.
     changer: Option<Caller>,
@@ -42,6 +44,8 @@ pub struct Reply {
     pub notice: Option<String>,
     /// A prepared statement to forget, or `all`.
     pub forgets: Option<String>,
+    /// The portals that were opened at this stage of the transaction, or later, are to be closed.
+    pub closes: Option<u64>,
     /// The rows are to be sent as COPY sends them.
     pub copy: Option<copy::Format>,
 }
@@ -58,11 +62,16 @@ impl Reply {
 
 impl Session {
     pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, settings: Settings) -> Self {
-        Self { gateway, earshot, token, settings, transaction: Transaction::default(), changer: None }
+        let usual = gateway.authenticate(&token).map(|caller| gateway.precision(&caller)).unwrap_or_default();
+        Self { gateway, earshot, token, settings, usual, transaction: Transaction::default(), changer: None }
     }
 
     pub fn in_transaction(&self) -> bool {
         self.transaction.is_begun
+    }
+
+    pub fn stage(&self) -> u64 {
+        self.transaction.stage
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -148,8 +157,8 @@ impl Session {
         })
     }
 
-    fn precision(&self, caller: &Caller) -> Result<Precision> {
-        self.settings.precision(self.gateway.precision(caller))
+    fn precision(&self) -> Result<Precision> {
+        self.settings.precision(self.usual)
     }
 
     /// For rows that an earlier statement made, while they are sent. A fetch is never refused for them, since it frees them.
@@ -169,7 +178,7 @@ impl Session {
             Command::Show(column) | Command::SetConfig { column, .. } => one_text(&column, "")?.schema(),
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
-                let schema = self.gateway.describe(sql, self.precision(&caller)?, &caller).await?;
+                let schema = self.gateway.describe(sql, self.precision()?, &caller).await?;
                 self.for_client(&RecordBatch::new_empty(schema))?.schema()
             }
             _ => return Ok(None),
@@ -195,7 +204,10 @@ impl Session {
                 if chains && outcome.is_ok() {
                     self.begin_transaction(modes);
                 }
-                outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
+                outcome.map(|()| Reply {
+                    closes: Some(0),
+                    ..Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" })
+                })?
             }
             Command::Savepoint(name) => {
                 self.transaction.set_savepoint(&name, self.settings.clone())?;
@@ -206,8 +218,9 @@ impl Session {
                 Reply::tag("RELEASE")
             }
             Command::RollBackTo(name) => {
-                self.settings = self.transaction.roll_back_to(&name)?;
-                Reply::tag("ROLLBACK")
+                let (settings, stage) = self.transaction.roll_back_to(&name)?;
+                self.settings = settings;
+                Reply { closes: Some(stage), ..Reply::tag("ROLLBACK") }
             }
             Command::Set(assignments) => {
                 self.assign(&assignments)?;
@@ -256,13 +269,7 @@ impl Session {
             Command::Planned => {
                 let whole = match text::changes_tables(sql) {
                     true => self.change(sql, next, cancellation, caller).await?,
-                    false => {
-                        let caller =
-                            Caller { snapshot: self.snapshot_to_read(sql, &caller).await?, ..caller };
-                        self.gateway
-                            .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
-                            .await?
-                    }
+                    false => self.query(sql, caller).await?,
                 };
                 match whole {
                     Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
@@ -301,18 +308,30 @@ impl Session {
         }
     }
 
-    /// `None` for the newest.
-    async fn snapshot_to_read(&mut self, sql: &str, caller: &Caller) -> Result<Option<SnapshotId>> {
+    async fn query(&mut self, sql: &str, caller: Caller) -> Result<Whole> {
         let Self { gateway, settings, transaction, .. } = self;
         if transaction.snapshot.is_none() && settings.isolation() != Isolation::ReadCommitted {
             if !transaction.draft.is_empty() {
                 return Err(only_reads());
             }
-            gateway.gather_history_for(sql, caller).await;
+            transaction.has_whole_history =
+                gateway.may_read_history(sql, &caller) && gateway.coordinator.gather_history().await;
             transaction.snapshot = Some(gateway.coordinator.newest_snapshot_id().await?);
         }
         transaction.has_queried = true;
-        Ok(transaction.snapshot)
+        let caller = Caller { snapshot: transaction.snapshot, ..caller };
+        let is_behind = caller.snapshot.is_some()
+            && !transaction.has_whole_history
+            && gateway.may_read_history(sql, &caller);
+        let mut whole = self.gateway.whole(sql, self.precision()?, &caller, self.earshot.clone()).await?;
+        if is_behind && !whole.notice.as_ref().is_some_and(|it| it.contains(HISTORY_IS_BEHIND)) {
+            whole.notice = Some(
+                whole.notice.map(|it| it + "; ").unwrap_or_default()
+                    + HISTORY_IS_BEHIND
+                    + ", in a new transaction",
+            );
+        }
+        Ok(whole)
     }
 
     async fn change(
@@ -363,7 +382,7 @@ impl Session {
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {
         Ok(match setting.strip_prefix("ballpark.") {
-            Some(own) => self.precision(caller)?.show(own),
+            Some(own) => self.precision()?.show(own),
             None => self.shown(caller).remove(setting),
         })
     }

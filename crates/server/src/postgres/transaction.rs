@@ -27,9 +27,12 @@ pub struct Transaction {
     pub has_queried: bool,
     /// What it reads, above READ COMMITTED, from its first query on.
     pub snapshot: Option<SnapshotId>,
-    has_savepoint: bool,
-    /// Each has a name, and the settings as they were. Nothing else is changed after one.
-    savepoints: VecDeque<(String, Settings)>,
+    /// Whether `query_history` was brought up to date for that.
+    pub has_whole_history: bool,
+    /// How many savepoints it has set.
+    pub stage: u64,
+    /// Each has a name, the settings as they were, and the stage that it began. Nothing else is changed after one.
+    savepoints: VecDeque<(String, Settings, u64)>,
     /// The settings as they were, if it has changed any.
     pub settings: Option<Settings>,
     pub draft: Draft,
@@ -50,30 +53,30 @@ impl Transaction {
         if !self.is_begun {
             return Err(Error::user("no_transaction", "a savepoint needs a transaction; send BEGIN first"));
         }
-        self.has_savepoint = true;
+        self.stage += 1;
         self.savepoints.truncate(MOST_SAVEPOINTS - 1);
-        self.savepoints.push_front((name.chars().take(LONGEST_NAME).collect(), settings));
+        self.savepoints.push_front((name.chars().take(LONGEST_NAME).collect(), settings, self.stage));
         Ok(())
     }
 
-    /// Forgets the newest savepoint of this name and those after it, and returns the settings that it had.
-    pub fn release(&mut self, name: &str) -> Result<Settings> {
+    /// Forgets the newest savepoint of this name and those after it, and returns its settings and its stage.
+    pub fn release(&mut self, name: &str) -> Result<(Settings, u64)> {
         let name = String::from_iter(name.chars().take(LONGEST_NAME));
-        let at = self.savepoints.iter().position(|(known, _)| *known == name);
+        let at = self.savepoints.iter().position(|(known, ..)| *known == name);
         let released = at.and_then(|at| self.savepoints.drain(..=at).next_back());
-        released.map(|(_, settings)| settings).ok_or_else(|| {
+        released.map(|(_, settings, stage)| (settings, stage)).ok_or_else(|| {
             let message =
                 format!("there is no savepoint \"{name}\" among this transaction's last {MOST_SAVEPOINTS}");
             Error::user("unknown_savepoint", message)
         })
     }
 
-    /// Returns the settings to go back to. A failed transaction sets no savepoint, so its failure is undone too.
-    pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
-        let settings = self.release(name)?;
+    /// Returns the settings and the stage to go back to. A failed transaction sets no savepoint, so its failure is undone too.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<(Settings, u64)> {
+        let (settings, stage) = self.release(name)?;
         self.set_savepoint(name, settings.clone())?;
         self.has_failed = false;
-        Ok(settings)
+        Ok((settings, stage))
     }
 
     pub fn is_under_savepoint(&self) -> bool {
@@ -82,7 +85,7 @@ impl Transaction {
 
     /// For the statement that is about to run.
     pub fn place(&self, settings: &Settings, next: Next) -> InTransaction {
-        let Self { is_begun, has_savepoint, .. } = *self;
+        let Self { is_begun, stage, .. } = *self;
         let may_change = self.require_changeable(settings, next);
         let permit = move |effect| {
             may_change.clone()?;
@@ -94,7 +97,7 @@ impl Transaction {
                 Effect::Lasting if is_begun => {
                     "this would take effect at once, and ROLLBACK could not undo that; run it outside a transaction, in autocommit"
                 }
-                _ if has_savepoint => {
+                _ if stage > 0 => {
                     "ROLLBACK TO could not undo this; run it outside a transaction, in autocommit"
                 }
                 Effect::Lasting if next == Next::More => {

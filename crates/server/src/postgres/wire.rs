@@ -6,7 +6,7 @@ use std::io;
 use ballpark_cluster::Interrupt;
 use ballpark_error::{Error, Kind};
 use bytes::BytesMut;
-use futures::{SinkExt, StreamExt};
+use futures::{FutureExt, SinkExt, StreamExt};
 use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, protocol_negotiation};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
@@ -16,6 +16,7 @@ use pgwire::messages::startup::{Authentication, ParameterStatus, PasswordMessage
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::codec::{Decoder, Encoder, Framed};
 
@@ -34,6 +35,8 @@ pub struct Wire {
     framed: Framed<MaybeTls, Bounded>,
     /// Messages that arrived while a query ran.
     early: VecDeque<In>,
+    /// It runs on from one statement to the next, since a batch of short ones is owed heartbeats too.
+    heartbeat_due: Option<Instant>,
 }
 
 pub struct Greeted {
@@ -94,7 +97,12 @@ pub async fn greet(
     parameters.default_transaction_read_only = settings.is_read_only();
     finish_authentication(&mut client, &parameters).await?;
     let framed = client.map_codec(|codec| Bounded::new(codec, 2 * MAX_SQL_BYTES, visitor));
-    Ok(Some(Greeted { wire: Wire { framed, early: VecDeque::new() }, token, key, settings }))
+    Ok(Some(Greeted {
+        wire: Wire { framed, early: VecDeque::new(), heartbeat_due: None },
+        token,
+        key,
+        settings,
+    }))
 }
 
 impl Wire {
@@ -111,19 +119,25 @@ impl Wire {
 
     /// What follows the statement that is about to run.
     pub async fn next(&mut self) -> io::Result<Next> {
+        let mut next = Next::More;
         for at in 0..READ_AHEAD {
             if at == self.early.len() {
-                let message = self.read().await.ok_or(io::ErrorKind::UnexpectedEof)?;
-                self.early.push_back(message);
+                // After a Flush the client may be waiting, so only what has come already is looked at.
+                let message = match next {
+                    Next::Flush => self.read().now_or_never(),
+                    _ => Some(self.read().await),
+                };
+                let Some(message) = message else { break };
+                self.early.push_back(message.ok_or(io::ErrorKind::UnexpectedEof)?);
             }
             match self.early[at] {
                 In::Sync(_) => return Ok(Next::EndOfBatch),
-                In::Flush(_) => return Ok(Next::Flush),
+                In::Flush(_) => next = Next::Flush,
                 In::Close(_) => {}
                 _ => break,
             }
         }
-        Ok(Next::More)
+        Ok(next)
     }
 
     /// The next message, which is left for [`Self::receive`].
@@ -140,9 +154,11 @@ impl Wire {
     pub async fn closed(&mut self) {
         loop {
             let has_room = self.early.len() < READ_AHEAD;
+            let due = *self.heartbeat_due.get_or_insert_with(|| Instant::now() + HEARTBEAT);
             let is_open = tokio::select! {
                 message = self.read(), if has_room => message.map(|it| self.early.push_back(it)).is_some(),
-                () = tokio::time::sleep(HEARTBEAT) => {
+                () = tokio::time::sleep_until(due) => {
+                    self.heartbeat_due = None;
                     let setting = ParameterStatus::new("server_encoding".into(), "UTF8".into());
                     self.framed.send(Out::ParameterStatus(setting)).await.is_ok()
                 }
@@ -159,6 +175,7 @@ impl Wire {
 
     pub async fn flush(&mut self) -> io::Result<()> {
         self.framed.flush().await?;
+        self.heartbeat_due = None;
         // The buffer would otherwise stay as large as the longest row.
         if self.framed.write_buffer_mut().try_reclaim(KEPT_BUFFER_BYTES) {
             *self.framed.write_buffer_mut() = BytesMut::new();
@@ -282,7 +299,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "failed_transaction") => "25P02",
         (_, "unknown_savepoint") => "3B001",
         (_, "active_transaction") => "25001",
-        (_, "snapshot_gone") => "40001",
+        (_, "snapshot_gone" | "overtaken") => "40001",
         (_, "table_exists") => "42P07",
         (_, "overflow") => "22003",
         (_, "division_by_zero") => "22012",

@@ -186,7 +186,7 @@ impl Job<'_> {
         let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         // A value that does not fit comes with its own advice, so for that all is read twice only when it is at hand.
         let may_look_again = self.files.iter().all(|file| !is_remote(&file.place));
-        // Columns are added before the rows come, so they had better be of the right types.
+        // Adding columns rewrites the table, so they had better be of the right types.
         let depth =
             if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
         let survey = self.survey(depth).await?;
@@ -311,19 +311,11 @@ impl Job<'_> {
     }
 
     async fn load(&self, Survey { reading, new_columns, findings, .. }: &Survey, id: &str) -> Result<Loaded> {
-        if !new_columns.is_empty() && new_columns.len() < reading.schema().fields().len() {
-            let add = |it: &arrow_schema::Field| {
-                format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), column_type_name(it))
-            };
-            let additions: Vec<_> = new_columns.iter().map(add).collect();
-            self.client
-                .execute(format!("ALTER TABLE {} {}", quoted(&self.target.table), additions.join(", ")))
-                .await?;
-        }
+        let adds_columns = (1..reading.schema().fields().len()).contains(&new_columns.len());
         let mut files = self.files.clone();
         let first = files.iter_mut().filter(|file| file.name() == self.files[0].name());
         first.for_each(|file| file.findings = findings.clone());
-        self.send(reading, &files, id).await
+        self.send(reading, &files, id, adds_columns).await
     }
 }
 

@@ -56,7 +56,13 @@ impl Job<'_> {
     }
 
     /// `files` are the job's, with its findings.
-    pub(super) async fn send(&self, reading: &Arc<Reading>, files: &[File], id: &str) -> Result<Loaded> {
+    pub(super) async fn send(
+        &self,
+        reading: &Arc<Reading>,
+        files: &[File],
+        id: &str,
+        adds_columns: bool,
+    ) -> Result<Loaded> {
         let sources = self.client.sources(&self.target.table, Some(id)).await?;
         let workers_read =
             !self.files.is_empty() && self.files.iter().all(|file| sources.allowed.allow(&file.place));
@@ -77,7 +83,7 @@ impl Job<'_> {
         let is_one_part = bytes(&self.files) <= part_bytes
             && (!workers_read || File::in_groups(&self.files, u64::MAX).len() <= 1);
         // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = self.replacing.is_none() && (sources.has_load || is_one_part);
+        let is_whole = self.replacing.is_none() && !adds_columns && (sources.has_load || is_one_part);
         // A file that is named twice would be taken for one that had been loaded already.
         let part_bytes =
             if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };
@@ -102,6 +108,7 @@ impl Job<'_> {
             files_seen: self.files_seen,
             staging: None,
             part_of: None,
+            adds_columns,
         };
         let outcome = if is_whole {
             courier.send(&load, files).await
@@ -183,6 +190,7 @@ impl Courier<'_> {
                 files_seen: load.files_seen,
                 replacing: replacing.clone(),
                 allow_outside_range: self.job.allow_outside_range,
+                adds_columns: load.adds_columns,
             };
             let is_noted = self.job.note_id(&load, &self.reading.schema()).await?;
             let published = client.publish(&load.table, &publish).await;

@@ -54,6 +54,8 @@ struct Options {
     staging: Option<String>,
     part_of: Option<String>,
     #[serde(default)]
+    adds_columns: bool,
+    #[serde(default)]
     new_files_only: bool,
     files_seen: Option<u64>,
 }
@@ -70,6 +72,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         load_id,
         staging,
         part_of,
+        adds_columns,
         new_files_only,
         files_seen,
     }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
@@ -83,6 +86,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         load_id,
         staging,
         part_of,
+        adds_columns,
         new_files_only,
         files_seen,
         ..LoadRequest::default()
@@ -165,17 +169,19 @@ async fn publish(
     Path(table): Path<String>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
+    let mut audit = gateway.audit(&caller, "publish", &table);
+    let cancellation = audit.watch_commit();
     let publishing = async {
         gateway.require_loader(&caller, &table).await?;
         let request: Publish = json_body(body).await?;
         if request.replacing.is_some() {
             caller.require(Role::Admin, "replace rows")?;
         }
-        gateway.coordinator.publish(&table, request, &caller).await
+        gateway.coordinator.publish(&table, request, &caller, &cancellation).await
     };
     let advice = "send the load to another under the same id, and it will count once";
     let publishing = gateway.coordinator.unless_cut_off(publishing, advice);
-    Ok(Json(gateway.audit(&caller, "publish", &table).of(publishing).await?))
+    Ok(Json(audit.of(publishing).await?))
 }
 
 /// What a client needs to know to plan a load.
@@ -229,13 +235,13 @@ async fn undo(
     Authenticated(caller): Authenticated,
     Path((table, load_id)): Path<(String, String)>,
 ) -> Result<Json<Value>, Refusal> {
+    let mut audit = gateway.audit(&caller, "undo", &format!("{load_id} of {table}"));
+    let cancellation = audit.watch_commit();
     let undoing = async {
         caller.require(Role::Admin, "undo a load")?;
-        gateway.coordinator.undo_load(&table, &load_id).await
+        gateway.coordinator.undo_load(&table, &load_id, &cancellation).await
     };
-    let advice = "this may have taken effect, so look before you run it on another";
-    let undoing = gateway.coordinator.unless_cut_off(undoing, advice);
-    let rows = gateway.audit(&caller, "undo", &format!("{load_id} of {table}")).of(undoing).await?;
+    let rows = audit.of(gateway.coordinator.change_unless_cut_off(undoing, &cancellation)).await?;
     Ok(Json(json!({ "rows": rows })))
 }
 

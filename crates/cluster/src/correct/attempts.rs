@@ -1,0 +1,51 @@
+//! Trying a correction again when another change has come first, until it gets through.
+
+use std::time::Duration;
+
+use ballpark_catalog::Change;
+use ballpark_error::{Error, Result};
+
+use crate::{Cancellation, Coordinator};
+
+/// A later attempt has only what came during the one before. So it holds up no load until it has lost this many.
+const WITHOUT_PRECEDENCE: u32 = 4;
+const MOST_ATTEMPTS: u32 = 100;
+/// Each claim lasts twice as long as the one before. Loads wait so long if its coordinator is lost.
+const SHORTEST_CLAIM: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: u32 = 6;
+
+pub(super) struct Attempts {
+    table_id: u64,
+    /// The correction must have this one.
+    pub mark: u64,
+    lost: u32,
+}
+
+impl Attempts {
+    pub fn new(table_id: u64) -> Self {
+        Self { table_id, mark: rand::random(), lost: 0 }
+    }
+
+    /// Prepares for the next attempt, or returns the error if there is to be none.
+    pub async fn go_on_after(
+        &mut self,
+        error: Error,
+        coordinator: &Coordinator,
+        cancellation: &Cancellation,
+    ) -> Result<()> {
+        self.lost += 1;
+        if !["conflict", "swept"].contains(&error.code.as_str()) || self.lost == MOST_ATTEMPTS {
+            return Err(error);
+        }
+        cancellation.abort_commit();
+        if let Some(claims) = self.lost.checked_sub(WITHOUT_PRECEDENCE) {
+            let lasts = SHORTEST_CLAIM * (1 << claims.min(MOST_DOUBLINGS));
+            // If the catalog is in trouble, the attempt finds that out.
+            _ = coordinator
+                .catalog
+                .commit(Change::Precedence { table_id: self.table_id, mark: self.mark, lasts })
+                .await;
+        }
+        Ok(())
+    }
+}

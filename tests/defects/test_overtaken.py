@@ -1,0 +1,174 @@
+"""A change gets through beside other people's, and what is reported of it is what happened."""
+
+import io
+import json
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlparse
+
+import pyarrow as pa
+import pytest
+from harness import Refused, eventually
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    return module_up("--workers 2 --coordinators 2 --partitions 4")
+
+
+def one_row():
+    rows, sink = pa.table({"n": [1]}), io.BytesIO()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_table(rows)
+    return sink.getvalue()
+
+
+def sources(cluster, table, load_id):
+    return json.load(cluster.http("GET", f"/v1/tables/{table}/sources?load_id={load_id}"))
+
+
+@contextmanager
+def commits_wait_to_be_safe(cluster):
+    """One of two workers cannot write its mirror."""
+    mirror = Path(cluster.nodes["worker-1"]["data_dir"]) / "catalog"
+    cluster.kill("worker-1")
+    shutil.rmtree(mirror, ignore_errors=True)
+    mirror.symlink_to("nowhere/catalog")
+    cluster.start("worker-1")
+    yield
+    mirror.unlink()
+
+
+def test_a_delete_and_an_undo_get_through_beside_steady_loads(cluster):
+    cluster.load("fed", "SELECT 0::BIGINT AS n", "--load-id first")
+    over, acknowledged = threading.Event(), []
+
+    def feed(at):
+        while not over.is_set():
+            acknowledged.append(cluster.http("POST", "/v1/tables/fed/load", one_row(), url=cluster.urls[at % 2]).read())
+
+    with ThreadPoolExecutor(12) as pool:
+        feeding = [pool.submit(feed, at) for at in range(12)]
+        try:
+            eventually(lambda: len(acknowledged) > 24)
+            [[outcome]] = cluster.sql("DELETE FROM fed WHERE n % 2 = 1")
+            cluster.run("undo", "fed", "first")
+        finally:
+            over.set()
+        for each in feeding:
+            each.result()
+    assert cluster.sql("SELECT COUNT(*) FROM fed") == [[len(acknowledged) - int(outcome.split()[1])]]
+
+
+def test_a_load_that_was_undone_is_not_put_back_by_its_own_retry(cluster):
+    cluster.sql("CREATE TABLE retried (n BIGINT)")
+    path = f"/v1/tables/retried/load?load_id=x&since={sources(cluster, 'retried', 'x')['snapshot']}"
+    cluster.http("POST", path, one_row())
+    cluster.run("undo", "retried", "x")
+    with pytest.raises(Refused, match="load_undone"):
+        cluster.http("POST", path, one_row())
+    assert cluster.sql("SELECT * FROM retried") == []
+
+
+def test_an_empty_load_id_is_refused(cluster):
+    with pytest.raises(Refused, match="empty"):
+        cluster.http("POST", "/v1/tables/nameless/load?load_id=", one_row())
+
+
+def test_a_long_delete_does_not_stand_in_the_way_of_undoing_a_replacement(cluster):
+    cluster.load("listed", "SELECT 1 AS n UNION ALL SELECT 10000")
+    cluster.load("listed", "SELECT 2 AS n", "--replace --load-id bad")
+    cluster.sql(f"DELETE FROM listed WHERE n IN ({','.join(map(str, range(10000, 150000)))})")
+    cluster.run("undo", "listed", "bad")
+    assert cluster.sql("SELECT * FROM listed") == [[1]]
+
+
+def test_if_not_exists_holds_for_several_at_once(cluster):
+    with ThreadPoolExecutor(4) as pool:
+        for sql in [
+            "CREATE TABLE IF NOT EXISTS once AS SELECT 1 AS a",
+            "ALTER TABLE once ADD COLUMN IF NOT EXISTS b INT",
+        ]:
+            list(pool.map(cluster.sql, [sql] * 4))
+    assert cluster.sql("SELECT * FROM once") == [[1, None]]
+
+
+def test_a_load_that_fails_adds_no_column_and_two_at_once_may_add_the_same(cluster, tmp_path):
+    cluster.sql("CREATE TABLE widened AS SELECT 0::BIGINT AS n")
+    (file := tmp_path / "wider.csv").write_text("n,m\n1,2\n")
+    load = ["load", "widened", file, "--merge-schema"]
+    assert "does not hold" in cluster.run(*load, "--replace-where", "n = 0", check=False).stderr
+    assert cluster.sql("SELECT * FROM widened") == [[0]]
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda load_id: cluster.run(*load, "--load-id", load_id), "ab"))
+    assert cluster.sql("SELECT * FROM widened ORDER BY n") == [[0, None], [1, 2], [1, 2]]
+
+
+def test_pythons_first_loads_may_come_from_several_threads(cluster):
+    program = """if True:
+        import sys, threading, ballpark
+        threading.Thread(target=__import__, args=["pandas"]).start()
+        while "pandas" not in sys.modules:
+            pass
+        ballpark.Client(sys.argv[1], sys.argv[2]).load("threaded", {"n": [1]})
+    """
+    folder = Path(__file__).parents[2] / "python"
+    subprocess.run([sys.executable, "-c", program, cluster.urls[0], cluster.token], cwd=folder, check=True, timeout=120)
+    assert cluster.sql("SELECT * FROM threaded") == [[1]]
+
+
+def test_a_replacement_succeeds_though_its_table_is_renamed_before_that_is_acknowledged(up):
+    cluster = up("--workers 2 --layout fixed")
+    cluster.sql("CREATE TABLE t AS SELECT 0::BIGINT AS n")
+    cluster.http("POST", "/v1/tables/t/load?staging=0123456789ab", one_row())
+    digest = sources(cluster, "t%20(loading%200123456789ab)", "job")["provenance"]["digest"]
+    request = {
+        "staging": "0123456789ab",
+        "digest": digest,
+        "load_id": "job",
+        "new_files_only": False,
+        "replacing": "All",
+    }
+    with ThreadPoolExecutor(2) as pool:
+        with commits_wait_to_be_safe(cluster):
+            publishing = pool.submit(cluster.http, "POST", "/v1/tables/t/publish", request)
+            eventually(lambda: sources(cluster, "t", "job")["has_load"])
+            pool.submit(cluster.last, "ALTER TABLE t RENAME TO rotated")
+            eventually(lambda: sources(cluster, "rotated", "job")["has_load"])
+        assert json.load(publishing.result())["rows"] == 1
+
+
+def test_the_history_calls_no_load_cancelled_that_took_effect(up):
+    cluster = up("--workers 2 --layout fixed")
+    url, body = urlparse(cluster.urls[0]), one_row()
+    head = f"POST /v1/tables/t/load?load_id=x HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\n"
+    with commits_wait_to_be_safe(cluster), socket.create_connection((url.hostname, url.port)) as link:
+        link.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+        eventually(lambda: sources(cluster, "t", "x")["has_load"])
+        link.shutdown(socket.SHUT_WR)
+        assert link.recv(1) == b""
+    [[error]] = eventually(lambda: cluster.sql("SELECT error FROM query_history WHERE action = 'load'"))
+    assert "may have taken effect" in error
+
+
+def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT i AS id FROM range(100) t(i)")
+    cluster.pause("worker-0")
+    sql = "SELECT SUM(id % 7) FROM t"
+    for update in cluster.updates(sql):
+        if update["elapsed_ms"] > 15000:
+            break
+    cluster.resume("worker-0")
+    cluster.sql("ALTER USER admin SET statement_timeout = '12s'")
+    try:
+        ending = cluster.last(sql, resume=update["resume"])
+    except Refused as refusal:
+        ending = json.loads(refusal.body)
+    assert ending["error"]["code"] == "timeout"
