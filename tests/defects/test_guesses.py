@@ -240,6 +240,7 @@ def test_a_currency_leaves_with_its_rows(up):
     cluster.run("load", "t", "-", input="n,fee\n1,7\n")
     assert "currency" in refusal(cluster, "load", "t", "-", input=dollars)
     cluster.run("load", "t", "-", "--replace", input=dollars)
+    cluster.run("load", "t", "-", input="n,fee\n1,5.50 USD\n")
     cluster.run("load", "t", "-", input=dollars)
 
 
@@ -281,3 +282,11 @@ def test_ditto_marks_join_no_rows(up):
     for flags, rows in [(["--no-quotes"], 3), (["--format", "csv"], 2)]:
         cluster.run("load", "t", "-", "--replace", *flags, input=typed)
         assert value(cluster, "SELECT COUNT(*) FROM t") == rows
+
+
+@pytest.mark.parametrize("before", [1, MANY])
+def test_W15_a_field_that_is_quoted_among_bare_numbers_may_be_a_version(up, before):
+    cluster, text = up(SMALL), "id,tag\n" + '7,"1.1"\n' * before + '7,"1.10"\n'
+    assert "--type tag=VARCHAR" in refusal(cluster, "load", "t", "-", input=text)
+    cluster.run("load", "t", "-", input=text.replace("7", '"7"'))
+    assert value(cluster, "SELECT MAX(tag) FROM t") == 1.1

@@ -9,6 +9,7 @@ use super::Seen;
 use super::conventions::Conventions;
 use super::kind::refusal;
 use crate::findings::{Finding, Findings};
+use crate::read::notation::may_be_same_unit;
 use crate::reading::{Column, Origin};
 
 impl Seen {
@@ -59,7 +60,7 @@ impl Seen {
         }
         if column.data_type.is_numeric() {
             match (earlier.unit_of(&name), evidence.numbers.units.iter().next()) {
-                (Some(had), Some((unit, seen))) if had != *unit => {
+                (Some(had), Some((unit, seen))) if !may_be_same_unit(had, unit) => {
                     let why =
                         format!("{seen}, but the table's amounts were in {had}, another currency or unit");
                     return Err(refusal(

@@ -28,7 +28,7 @@ pub struct Guess {
     text: Option<TextLimits>,
     /// Present if it has labels. These are the hashes of those that had spaces around them, in order.
     padded_labels: Option<Vec<u64>>,
-    /// Present if strings of JSON might prove its numbers to be versions or codes.
+    /// Present if quoted values might prove its numbers to be versions or codes.
     versions: Option<Versions>,
     /// Present if only habit says that its `1.250` is a fraction.
     thousands: Option<Thousands>,
@@ -105,7 +105,7 @@ impl Column {
         fields.find(is_unlike).map_or(Ok(()), |field| Err(self.doubt(field)))
     }
 
-    /// For strings of JSON.
+    /// For strings of JSON, and fields of CSV that are quoted as texts.
     pub(crate) fn check_strings<'a>(&self, strings: impl Iterator<Item = &'a str>) -> Result<()> {
         let Some(mut versions) = self.guess.versions.clone() else { return Ok(()) };
         for text in strings.map(str::trim_ascii) {

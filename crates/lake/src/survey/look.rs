@@ -5,7 +5,7 @@ use indexmap::{IndexMap, IndexSet};
 
 use super::Depth;
 use super::evidence::{Evidence, Syntax};
-use super::kind::{Value, is_number_or_date};
+use super::kind::{Kind, Value, is_number_or_date};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
 use crate::options::{Source, Treatment};
 use crate::read::csv::empty_rows_error;
@@ -66,11 +66,18 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
     let object = Object::open(file, block).map_err(|error| error.during(file.name()))?;
     let short_name = file.name().rsplit('/').next().unwrap_or_default();
     let mut evidence: IndexMap<String, Evidence> = IndexMap::new();
-    let mut note = |name: &str, first_row: u64, values: &mut dyn Iterator<Item = Option<(&str, Syntax)>>| {
+    let mut note = |name: &str,
+                    first_row: u64,
+                    is_quoted: bool,
+                    values: &mut dyn Iterator<Item = Option<(&str, Syntax)>>| {
         let evidence = evidence.entry(name.into()).or_default();
         for (row, value) in (first_row..).zip(values) {
             let Some((text, syntax)) = value else { continue };
-            evidence.add(Value { text, place: Some((row, short_name)) }, syntax, &reading.options);
+            let value = Value { text, place: Some((row, short_name)) };
+            evidence.add(value, syntax, &reading.options);
+            if is_quoted {
+                evidence.versions.add_quoted(Kind::of(text), value);
+            }
         }
     };
     let mut empty_objects = IndexSet::new();
@@ -81,7 +88,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         Opened::Empty => Ok(Shape::Empty),
         Opened::Csv(mut reader) => {
             require_header(&reader.names, reading)?;
-            reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
+            reader.names.iter().for_each(|name| note(name, 0, false, &mut std::iter::empty()));
             let syntax =
                 if reader.dialect.delimiter == b';' { Syntax::SemicolonField } else { Syntax::Field };
             while let Some(records) = reader.next_batch()? {
@@ -89,7 +96,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
                     let mut values = records.column(field).map(|value| Some((value?, syntax)));
-                    note(name, records.first_row, &mut values);
+                    note(name, records.first_row, records.string_fields.contains(&field), &mut values);
                 }
                 if depth == Depth::Sample {
                     break;
@@ -138,7 +145,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                             (&*it.text, if it.is_string { Syntax::JsonString } else { Syntax::JsonLiteral })
                         })
                     });
-                    note(&name, objects.first_row, &mut values);
+                    note(&name, objects.first_row, false, &mut values);
                 }
                 if depth == Depth::Sample {
                     break;

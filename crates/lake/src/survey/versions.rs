@@ -37,7 +37,7 @@ impl Versions {
         }
     }
 
-    /// For a string of JSON.
+    /// For a string of JSON, or a field of CSV that is quoted as a text.
     pub fn add_quoted(&mut self, kind: Kind, value: Value) {
         match kind {
             Kind::Fraction => self.add_quoted_fraction(value),

@@ -22,6 +22,8 @@ pub struct Layout {
     pub width: Option<usize>,
     /// How many fields there are up to the last that has a value in those rows.
     pub used_width: usize,
+    /// As in [`string_fields`].
+    pub string_fields: Vec<usize>,
 }
 
 /// Returns the file from its header on, as RFC 4180.
@@ -53,11 +55,12 @@ pub fn open(mut file: Text, reading: &Reading) -> Result<(Layout, Text)> {
     let last_used =
         rows.iter().filter_map(|row| row.cells.iter().rposition(|it| !it.trim().is_empty())).max();
 
+    let string_fields = string_fields(start, dialect, is_whole);
     let mut file = rejoined(start, file);
     if dialect.is_padded || dialect.has_escapes {
         file = buffered(Rewriter::new(dialect).reading(file));
     }
-    Ok((Layout { dialect, title, width, used_width: last_used.unwrap_or(0) + 1 }, file))
+    Ok((Layout { dialect, title, width, used_width: last_used.unwrap_or(0) + 1, string_fields }, file))
 }
 
 /// A first line such as `sep=;` tells Excel the delimiter.
@@ -245,6 +248,23 @@ fn guess_dialect(start: &[u8], delimiter: u8, is_whole: bool, options: &Options)
     };
     let needs_escapes = || start.contains(&b'\\') && !is_sound(with(false)) && is_sound(with(true));
     with(options.text.backslash_escapes.unwrap_or_else(needs_escapes))
+}
+
+/// The fields that are always in quotes, in a file that has other numbers without. Their writer took them for texts, like strings of JSON.
+fn string_fields(start: &[u8], dialect: Dialect, is_whole: bool) -> Vec<usize> {
+    if !dialect.has_quotes || !start.contains(&b'"') {
+        return Vec::new();
+    }
+    let unquoted = Options { no_quotes: true, ..Options::default() };
+    let Sample { rows } = Sample::of(&without_quoted(start), dialect.delimiter, is_whole, &unquoted);
+    let Some((header, rows)) = rows.split_first() else { return Vec::new() };
+    let has_bare_numbers = rows.iter().flat_map(Row::filled).any(is_number_or_date);
+    let is_quoted = |&field: &usize| {
+        let mut cells =
+            rows.iter().map(|row| row.cell(field)).filter(|it| !it.is_empty() && !is_usual_null(it));
+        has_bare_numbers && cells.all_equal_value() == Ok("\"")
+    };
+    (0..header.cells.len()).filter(is_quoted).collect()
 }
 
 /// With one quote in the place of each quoted stretch.

@@ -32,6 +32,9 @@ pub fn parse(records: &Records, bound: &[Option<usize>], assembly: &Assembly) ->
         if assembly.reading.options.text.trim_spaces.is_none() {
             column.check_spaces(records.column(field).flatten())?;
         }
+        if records.string_fields.contains(&field) {
+            column.check_strings(records.column(field).flatten())?;
+        }
         Ok((at, parsed))
     });
     assembly.rows(columns.collect::<Result<_>>()?, records.len())

@@ -88,6 +88,13 @@ impl Amount {
     }
 }
 
+/// Whether two units may be names of one currency.
+pub fn may_be_same_unit(one: &str, other: &str) -> bool {
+    const NAMES: [&[&str]; 5] =
+        [&["$", "US$", "USD"], &["€", "EUR"], &["£", "GBP"], &["¥", "￥", "円", "JPY"], &["₹", "INR"]];
+    one == other || NAMES.iter().any(|names| names.contains(&one) && names.contains(&other))
+}
+
 /// Whether the point in a plain number, as in `12.500`, could also be a thousands separator.
 pub fn may_group_thousands(number: &str) -> bool {
     let unsigned = number.trim_start_matches(['-', '+']).as_bytes();

@@ -8,7 +8,7 @@ mod dates;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::amounts::{Amount, LEDGER_SIDES, PERCENT, may_group_thousands};
+pub use self::amounts::{Amount, LEDGER_SIDES, PERCENT, may_be_same_unit, may_group_thousands};
 pub use self::dates::{LIKELY_SERIALS, WrittenDate};
 use crate::options::{DateStyle, DecimalMark, Percent};
 

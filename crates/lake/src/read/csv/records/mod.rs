@@ -29,6 +29,8 @@ pub struct Records {
     pub first_row: u64,
     /// Whether rows of bare delimiters were left out among them.
     pub had_empty_rows: bool,
+    /// Those whose quotes show that they were written as texts.
+    pub string_fields: Vec<usize>,
     text: String,
     /// Where each field starts, and where the last one ends.
     bounds: Vec<usize>,
@@ -93,6 +95,7 @@ pub struct RecordReader {
     /// The first of the lines above the header that were left out unasked.
     pub title: Option<String>,
     fields: usize,
+    string_fields: Vec<usize>,
     options: TextOptions,
     had_empty_rows: bool,
     /// The number of the row that follows the last empty line or row of totals.
@@ -126,13 +129,15 @@ pub struct RecordReader {
 impl RecordReader {
     pub fn new(file: Text, reading: &Reading) -> Result<Self> {
         let has_header = reading.options.header != Some(false);
-        let (Layout { dialect, title, width, used_width }, file) = layout::open(file, reading)?;
+        let (Layout { dialect, title, width, used_width, string_fields }, file) =
+            layout::open(file, reading)?;
         let Dialect { delimiter, has_quotes, .. } = dialect;
         let mut reader = Self {
             names: Vec::new(),
             dialect,
             title,
             fields: 0,
+            string_fields,
             options: reading.options.text.clone(),
             had_empty_rows: false,
             after_gap: None,
@@ -317,6 +322,7 @@ impl RecordReader {
         let records = Records {
             first_row: self.next_row,
             had_empty_rows,
+            string_fields: self.string_fields.clone(),
             text: text.into(),
             bounds: bounds.into(),
             fields,
