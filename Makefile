@@ -119,7 +119,7 @@ test-wide:
 test-faults:
 	$(PYTHON) tests/faults/run.py --short
 
-# It plants lies in the records that `test-faults` leaves.
+# It plants lies in the records that are kept in tests/faults/excerpts.
 test-judge:
 	$(PYTEST) --numprocesses $(call runners,2 + $(CORES) / 10,2) tests/faults
 

@@ -1,7 +1,7 @@
-"""Small records of the scenarios that `run.py --short` does not play, so that test_judge.py can lie about those too.
+"""Small records of the scenarios, for test_judge.py to plant its lies in.
 
-`excerpt.py FOLDER` cuts them anew from the records of a full run. Each keeps the first and the last exact answer to
-one question, and little of what its lie does not need.
+`excerpt.py FOLDER` cuts anew those that the folder has records of. One of a long scenario keeps the first and the last exact
+answer to one question, and little of what its lie does not need. One of `run.py --short` keeps all but some queries.
 """
 
 import gzip
@@ -21,6 +21,17 @@ QUESTIONS = {
     "nested": "shares",
     "growth": "partitioned",
 }
+# One query in so many is kept.
+THINNED = {"brief": 3, "rush": 3, "every_copy_slow": 1, "strangers": 1, "corrections": 1, "cancels": 1, "cancels_auto": 1}
+
+
+def thinned(events: list[record.Event], every: int) -> list[record.Event]:
+    """The queries that met an outage all stay, and so do those of a table that is made anew, whose shapes have a slash."""
+    history = History(events)
+    outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    caught = {it["query"] for it in history.queries if any(one.touches(it["at"], it.events[-1]["at"]) for one in outages)}
+    caught |= {it["query"] for it in history.queries if "/" in it["shape"]}
+    return [it for it in events if "query" not in it or it["query"] % every == 0 or it["query"] in caught]
 
 
 def excerpt(events: list[record.Event], question: str | None) -> list[record.Event]:
@@ -45,7 +56,8 @@ def excerpt(events: list[record.Event], question: str | None) -> list[record.Eve
 
 
 if __name__ == "__main__":
-    for scenario, question in QUESTIONS.items():
-        events = excerpt(record.read(Path(sys.argv[1], scenario, "record.jsonl.gz")), question)
+    for scenario in (name for name in QUESTIONS | THINNED if Path(sys.argv[1], name).exists()):
+        events = record.read(Path(sys.argv[1], scenario, "record.jsonl.gz"))
+        events = thinned(events, THINNED[scenario]) if scenario in THINNED else excerpt(events, QUESTIONS[scenario])
         lines = "".join(json.dumps(event) + "\n" for event in events)
         (FOLDER / f"{scenario}.jsonl.gz").write_bytes(gzip.compress(lines.encode(), mtime=0))

@@ -1,18 +1,15 @@
 """A judge that passes everything proves nothing. So each rule is shown a real record with one lie planted in it.
 
-The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them. Lies about
-the other scenarios are planted in the excerpts that are kept of them. No two records are alike,
-so a lie must pick a place where it is sure to be one, and bring its own runs if the record has too few.
+The records are the excerpts that are kept of the scenarios. A lie needs a place where it is sure to be one, such as a
+query that was resumed while it ran, and a fresh run may by chance have none.
 """
 
 import copy
 import functools
-import os
 import pickle
 from collections.abc import Callable
 from decimal import Decimal
 from itertools import cycle, islice, pairwise
-from pathlib import Path
 
 import excerpt
 import pytest
@@ -24,9 +21,7 @@ from judge.history import Fault, History, Load, Query, intervals
 from judge.overload import overload_is_borne
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 from meters import HEADLINE
-from run import SHORT
 
-RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
 
 
@@ -790,44 +785,40 @@ def a_lookup_misses_a_row_of_a_new_partition(history):
 
 
 @functools.cache
-def original(scenario: str) -> tuple[bytes, list]:
-    if scenario not in SHORT:
-        return pickle.dumps(record.read(excerpt.FOLDER / f"{scenario}.jsonl.gz")), []
-    events = record.read(RECORDS / scenario / "record.jsonl.gz")
-    return pickle.dumps(events), judge(events).violations
+def original(scenario: str) -> bytes:
+    return pickle.dumps(record.read(excerpt.FOLDER / f"{scenario}.jsonl.gz"))
 
 
 @pytest.mark.parametrize(("rule", "scenario", "lie"), LIES, ids=[lie.__name__ for _, _, lie in LIES])
 def test_a_planted_violation_is_caught(rule, scenario, lie):
-    frozen, before = original(scenario)
-    events, rules = pickle.loads(frozen), [it for it in RULES if it.__name__ == rule]
-    assert scenario in SHORT or not judge(events, rules).violations, "the excerpt breaks the rule with no lie"
+    events, rules = pickle.loads(original(scenario)), [it for it in RULES if it.__name__ == rule]
+    assert not judge(events, rules).violations, "the excerpt breaks the rule with no lie"
     lie(History(events))
-    assert [violation for violation in judge(events, rules).violations if violation not in before]
+    assert judge(events, rules).violations
 
 
 def test_a_query_that_lacked_nothing_may_narrow_in_an_outage():
     """Which also shows that the lucky queries' lies are caught for what they change, and not for how they are made."""
-    history = History(pickle.loads(original("brief")[0]))
+    history = History(pickle.loads(original("brief")))
     lucky_query(history)
     assert not judge(history.events, [no_narrowing_on_missing_data, says_that_it_waits]).violations
 
 
 def test_bounds_for_80_percent_may_miss_one_time_in_five():
     """Which also shows that the same bounds are caught at 99% for the confidence that they state."""
-    history = History(pickle.loads(original("rush")[0]))
+    history = History(pickle.loads(original("rush")))
     cover_four_times_in_five(history, confidence=0.8)
     assert not judge(history.events, [intervals_cover]).violations
 
 
 def test_overload_may_be_shed():
-    history = History(pickle.loads(original("strangers")[0]))
+    history = History(pickle.loads(original("strangers")))
     flood(history)
     assert not list(overload_is_borne(History(history.events)))
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():
-    query = cancelled_query(History(pickle.loads(original("cancels")[0])))
+    query = cancelled_query(History(pickle.loads(original("cancels"))))
     query.all("cancel_answered")[0]["status"] = 404
     query.updates()[-1][1]["state"] = "exact"
     assert not list(cancel_is_not_denied(History(query.events)))
