@@ -102,7 +102,7 @@ test-short:
 	$(CARGO_TEST) --test-threads $(TEST_THREADS) $(addprefix --skip ,$(LONG_TESTS) $(SERIAL_TESTS))
 
 test-clients:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 7,8) --dist loadfile tests/clients
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 3,8) --dist loadfile tests/clients
 
 # These wait for half of their time, which leaves room for the work that nodes do in the background.
 test-defects:

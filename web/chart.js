@@ -20,10 +20,11 @@ function span(cell) {
 
 const tellApart = (keys, rows) => new Set(rows.map((row) => label(keys.map((at) => row[at])))).size === rows.length;
 
-/** With no estimates to mark the measures, the keys are the leading columns that tell rows apart, and a time or a name. */
-function keysAmong(candidates, { columns, rows }) {
-  const named = candidates.find((at) => isTime(columns[at])) ?? candidates.find((at) => !isNumeric(columns[at]));
-  const leading = (count) => candidates.filter((at, place) => place < count || at === named);
+/** With no estimates to mark the measures, the keys are the names and times before this one, and the leading columns that tell rows apart. */
+function keysAmong(candidates, measure, { columns, rows }) {
+  const names = candidates.filter((at) => !isNumeric(columns[at]));
+  const named = names.filter((at) => at < measure || at === names[0] || isTime(columns[at]));
+  const leading = (count) => candidates.filter((at, place) => place < count || named.includes(at));
   const choices = candidates.map((_, count) => leading(count)).filter((keys) => keys.length);
   return choices.find((keys) => tellApart(keys, rows)) ?? candidates;
 }
@@ -46,7 +47,7 @@ export class Chart {
     if (this.box.hidden) return byId('chart-caption').replaceChildren('There are no numbers to chart.');
 
     const rest = columns.flatMap((_, at) => (at === measure || trail.measures.has(at) ? [] : [at]));
-    const keys = trail.measures.size ? rest : keysAmong(rest, trail.last);
+    const keys = trail.measures.size ? rest : keysAmong(rest, measure, trail.last);
     const time = keys.find((at) => isTime(columns[at]));
     const others = keys.filter((at) => at !== time);
     // A line has room for one row at each moment.

@@ -11,3 +11,5 @@ FA39. Found by a model tester of files.
 **Test.** `test_an_export_keeps_the_mode_of_the_file_that_it_replaces`. The sync has no test.
 
 **Cost.** One sync of a folder for each export.
+
+**Who tried to break it.** A model tester of rights found that an access list was dropped (PC06). It is copied. OB01 and OB10 are this bug too.

@@ -11,3 +11,5 @@ W32. Found by reading the manual, which admitted it.
 **Test.** `test_an_insert_gives_closed_rows_no_new_reader`.
 
 **Cost.** One more walk of the parsed statement. A job that filled an open table from a closed one needs a view.
+
+**Who tried to break it.** A model tester of rights got no row out, but was refused for a WITH table with a closed namesake, and for `hr` beside `"group:hr"` (PC04). Both are mended.

@@ -13,3 +13,5 @@ Refusing to lend by a provider's groups at all would be sound, and would end eve
 **Test.** `tests/defects/test_present_rights.py`.
 
 **Cost.** One more `stat` of the tokens file for each request. A view of a user with no token stops lending by groups. The origin is JSON in a view's text, so no format changes.
+
+**Who tried to break it.** A model tester of rights. A backup did not ask the tokens file, so a view that had stopped lending was restored open (PC01). Narrowing an open view under one that lends was missed (PC03). Both are mended. PC02 stays: a restored or upgraded view does not remember that its author had a token here.

@@ -318,11 +318,13 @@ def _parameter(value: Any) -> Any:
         return value
     if type(value).__module__ == "numpy" and value.dtype.kind == "m":
         raise TypeError("a parameter cannot be a timedelta; give text, a number, a date, or a list")
-    if type(value).__module__ == "numpy" and value.dtype.name.endswith("[ns]"):
+    if type(value).__module__ == "numpy" and value.dtype.kind == "M" and any(type(it) is int for it in value.ravel().tolist()):
         # As they stand, these would become integers.
         given, value = value, value.astype("M8[us]")
         if (given > value).any():
             raise ValueError(NANOSECONDS)
+        if any(type(it) is int for it in value.ravel().tolist()):
+            raise ValueError("a parameter is outside the years 1 to 9999; give it as text")
     if isinstance(value, datetime):
         if getattr(value, "nanosecond", 0) > 0:
             raise ValueError(NANOSECONDS)

@@ -7,6 +7,7 @@ import importlib
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import datetime, time
+from itertools import pairwise
 from numbers import Number
 from typing import Any
 
@@ -55,14 +56,10 @@ def _with_index(frame: Any) -> Any:
 
 def _require_one_order(series: dict[str, Any]) -> None:
     """Arrow makes rows by position, and pandas by label."""
-    indexes = [(name, values.index) for name, values in series.items()]
-    for at, (name, index) in enumerate(indexes):
-        for other, others in indexes[:at]:
-            if index.equals(others):
-                break
-            if index.symmetric_difference(others).empty:
-                advice = "put them in a DataFrame, or give lists"
-                raise ValueError(f"the columns {other!r} and {name!r} have their labels in different orders; {advice}")
+    for (first, one), (second, other) in pairwise(series.items()):
+        if not one.index.equals(other.index):
+            advice = "put them in a DataFrame, or give lists"
+            raise ValueError(f"the columns {first!r} and {second!r} differ in their labels; {advice}")
 
 
 def _has_times(kind: pa.DataType) -> bool:

@@ -147,3 +147,12 @@ def test_a_link_may_have_any_target_and_an_error_counts_the_editors_lines(page, 
     expect(page.get_by_label("Stop at")).to_have_value("0.03")
     page.get_by_role("button", name="Run").click()
     expect(page.locator("#notice")).to_contain_text("line 3")
+
+
+def test_PC11_a_line_does_not_join_the_rows_of_different_lanes(page):
+    rows = "(DATE '2026-01-01', 'a', 10.0), (DATE '2026-02-01', 'b', 500.0), (DATE '2026-03-01', 'a', 11.0)"
+    run(page, f"SELECT * FROM (VALUES {rows}) v(month, lane, total)")
+    expect_state(page, "Exact")
+    page.get_by_label("Chart", exact=True).check()
+    expect(page.locator("#chart-caption")).to_contain_text("total by month")
+    assert "lane" in page.locator("#chart-caption").inner_text()

@@ -41,6 +41,8 @@ def test_parameters_have_an_order_and_a_focus_has_whole_values(client):
         client.query("SELECT region, COUNT(*) FROM regions GROUP BY 1", focus=("region", "north"))
     with pytest.raises(TypeError, match="timedelta"):
         client.query("SELECT $1", [numpy.timedelta64(3, "M")])
+    with pytest.raises(ValueError, match="years"):
+        client.query("SELECT $1", [numpy.datetime64("12000-01-01")])
 
 
 @pytest.mark.parametrize("kind", [list, tuple, iter, numpy.array, pandas.Series])
@@ -54,6 +56,7 @@ def test_parameters_come_from_any_sequence(client, kind):
     [
         FRAME.to_dict(),
         {"name": "abc"},
+        {"lane": FRAME.lane[:2], "kg": FRAME.kg[1:]},
         {"lane": {7, 8}, "kg": [1, 2]},
         {"lane": FRAME.lane, "kg": FRAME.kg.sort_values()},
         pandas.DataFrame({"seen": pandas.Categorical([DAY, MOMENT])}),

@@ -52,3 +52,16 @@ def test_the_nodes_stop_though_their_folder_was_deleted(embedded, tmp_path):
     finally:
         for pid in filter(is_running, nodes):
             os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("is_starting", [True, False], ids=["starting", "control"])
+def test_PC08_a_coordinator_that_crashes_while_the_worker_restarts_is_started_again(embedded, is_starting):
+    _, pids = embedded
+    before = pids()
+    if is_starting:
+        # The pause only holds the new worker in its start.
+        os.kill(before["coordinator-0"], signal.SIGSTOP)
+        os.kill(before["worker-0"], signal.SIGKILL)
+        eventually(lambda: pids()["worker-0"] != before["worker-0"])
+    os.kill(before["coordinator-0"], signal.SIGKILL)
+    eventually(lambda: pids()["coordinator-0"] != before["coordinator-0"])

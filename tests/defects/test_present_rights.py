@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import socket
+import struct
 import subprocess
 import sys
 from contextlib import closing, suppress
@@ -219,3 +220,77 @@ def test_an_export_is_done_in_the_history_only_once_it_is_whole(up, tmp_path):
             return cluster.sql(ask)
 
     assert eventually(outcomes) == [[True], [False]]
+
+
+def with_lous_view(up, *flags):
+    cluster = with_payroll(up, *flags)
+    cluster.sql("CREATE VIEW mine AS SELECT pay FROM payroll", token=issue(cluster, "lou", "loader", "hr"))
+    return cluster
+
+
+@pytest.mark.parametrize("lou", ["left_hr", "has_no_token", "control"])
+def test_PC01_a_view_that_had_stopped_lending_is_restored_closed(up, tmp_path, lou):
+    cluster, copy = with_lous_view(up), up("--workers 1")
+    if lou == "left_hr":
+        issue(cluster, "lou", "loader")
+    elif lou == "has_no_token":
+        revoke(cluster, "lou")
+    else:
+        cluster.sql("REVOKE SELECT ON payroll FROM hr")
+    assert not may(cluster, cluster.issue("ada"), "SELECT pay FROM mine")
+    cluster.run("backup", tmp_path / "backup")
+    copy.run("restore", tmp_path / "backup")
+    assert not may(copy, copy.issue("ada"), "SELECT pay FROM mine")
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_PC02_revoking_its_authors_token_does_not_open_a_restored_view(up, tmp_path):
+    cluster, copy = with_lous_view(up), up("--workers 1")
+    cluster.run("backup", tmp_path / "backup")
+    issue(copy, "lou", "loader")
+    copy.run("restore", tmp_path / "backup")
+    ada = copy.issue("ada")
+    assert not may(copy, ada, "SELECT pay FROM mine")
+    revoke(copy, "lou")
+    assert not may(copy, ada, "SELECT pay FROM mine"), "it opened when the token went"
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["CREATE OR REPLACE VIEW allowed AS SELECT 2 AS id", "DROP VIEW allowed", "DROP VIEW shared"],
+    ids=["narrowed", "dropped", "control"],
+)
+def test_PC03_a_transaction_reads_no_rows_that_a_views_filter_has_taken_back(up, change):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW allowed AS SELECT 1 AS id")
+    cluster.sql("CREATE VIEW shared AS SELECT pay FROM payroll WHERE id IN (SELECT id FROM allowed)")
+    with reading_repeatably(cluster) as db, suppress(psycopg.errors.InsufficientPrivilege):
+        cluster.sql(change)
+        assert db.execute("SELECT pay FROM shared").fetchall() == []
+
+
+@pytest.mark.parametrize("name", ["payroll", "control"])
+def test_PC04_a_with_table_is_not_taken_for_its_closed_namesake(up, name):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE filled (pay BIGINT)")
+    insert = f"INSERT INTO filled WITH {name} AS (SELECT 5 AS pay) SELECT pay FROM {name}"
+    assert may(cluster, cluster.issue("max", "loader"), insert)
+
+
+@pytest.mark.parametrize("reader", ['"group:hr"', "hr"], ids=["prefixed", "control"])
+def test_PC04_an_insert_between_tables_with_the_same_readers_goes_through(up, reader):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE filled (pay BIGINT)")
+    cluster.sql("REVOKE SELECT ON filled FROM PUBLIC")
+    cluster.sql(f"GRANT SELECT ON filled TO {reader}")
+    assert may(cluster, issue(cluster, "lou", "loader", "hr"), "INSERT INTO filled SELECT pay FROM payroll")
+
+
+def test_PC06_an_export_keeps_the_access_list_of_the_file_that_it_replaces(up, tmp_path):
+    """As after `chmod 600` and `setfacl -m u:12345:r`: the file's group may not read it."""
+    file, name, nobody = tmp_path / "payroll.parquet", "system.posix_acl_access", 2**32 - 1
+    entries = [(1, 6, nobody), (2, 4, 12345), (4, 0, nobody), (16, 4, nobody), (32, 0, nobody)]
+    file.touch(0o600)
+    os.setxattr(file, name, struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *it) for it in entries))
+    up("--workers 1").run("export", "SELECT 7 AS pay", file)
+    assert name in os.listxattr(file) or file.stat().st_mode & 0o077 == 0

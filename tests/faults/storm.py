@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
-from client import Client
+from client import PATIENCE, Client
 from cluster import wait_for
 from crowd import Crowd, Workload
 from data import Data
@@ -114,18 +114,18 @@ class Storm:
         self.replays.play()
 
     def _ask_slowly(self, pool: ThreadPoolExecutor, is_due: threading.Event) -> tuple:
-        """Returns once a query of a hundred rounds has an interval. The fault is due while it has most of them to go."""
+        """Returns once a query of a hundred rounds has an interval. The fault is due at the latest when it has thirty to go."""
         shape = "shuffled" if "shuffled" in self.data.questions else next(iter(self.data.questions))
         query, has_interval = self.client.query(shape, self.coordinators, max_step=0.01, max_rows=20), threading.Event()
 
         def note_progress(update: dict) -> None:
             if intervals(update):
                 has_interval.set()
-                if min(update["inputs"].values()) > 0.4:
+                if min(update["inputs"].values()) > 0.7:
                     is_due.set()
 
         outcome = pool.submit(query.run, note_progress)
-        if not has_interval.wait(WORK_AROUND):
+        if not has_interval.wait(PATIENCE):
             raise TimeoutError(f"{shape} stated no interval before the outage: {query.last}")
         return query, outcome
 

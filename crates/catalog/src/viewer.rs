@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, PUBLIC, QUERY_HISTORY, Snapshot, USER};
+use crate::{Access, GROUP, PUBLIC, QUERY_HISTORY, Snapshot, USER};
 
 /// Who says which groups a user is in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +92,17 @@ impl Snapshot {
             self.limited_viewer() == Some(grantee.strip_prefix(USER).unwrap_or(grantee))
                 && self.viewer().is_some_and(|viewer| viewer.grantees().contains(grantee))
         };
-        !of_source.contains(PUBLIC) && of_copy.difference(of_source).any(|grantee| !is_viewer(grantee))
+        // A bare address is always that user, and any other bare name is at least that group.
+        let is_granted_otherwise =
+            |grantee: &str| match (grantee.strip_prefix(USER), grantee.strip_prefix(GROUP)) {
+                (Some(user), _) => user.contains('@') && of_source.contains(user),
+                (_, Some(group)) => !group.contains('@') && of_source.contains(group),
+                _ => grantee.contains('@') && of_source.contains(&format!("{USER}{grantee}")),
+            };
+        !of_source.contains(PUBLIC)
+            && of_copy
+                .difference(of_source)
+                .any(|grantee| !is_viewer(grantee) && !is_granted_otherwise(grantee))
     }
 
     /// Of a table or view that a statement creates, changes or drops.
@@ -100,14 +110,15 @@ impl Snapshot {
         self.viewpoint.as_ref().map_or(Ok(()), |it| it.viewer.require_write(&it.latest.access, name))
     }
 
-    /// Dropping or narrowing a view takes back what it lent, just as a REVOKE would.
-    pub fn require_unchanged_view(&self, name: &str) -> Result<()> {
+    /// Dropping or narrowing a view, or any of the `parts` that it reads, takes back what it lent, just as a REVOKE would.
+    pub fn require_unchanged_view(&self, name: &str, parts: &BTreeSet<String>) -> Result<()> {
         match &self.viewpoint {
             Some(Viewpoint { latest, .. })
-                if self.version < latest.version && self.views.get(name) != latest.views.get(name) =>
+                if self.version < latest.version
+                    && parts.iter().any(|part| self.views.get(part) != latest.views.get(part)) =>
             {
-                let message = format!("the view {name} has been replaced or dropped; send the query afresh");
-                Err(Error::user("forbidden", message))
+                let what = format!("the view {name}, or one that it reads, has been replaced or dropped");
+                Err(Error::user("forbidden", format!("{what}; send the query afresh")))
             }
             _ => Ok(()),
         }

@@ -131,7 +131,9 @@ impl Oidc {
                 provider.userinfo_endpoint.as_ref().zip(tokens["access_token"].as_str())
         {
             match async { ask(self.http.get(require_tls(url)?).bearer_auth(token)).await }.await {
-                Err(error) if !name.is_null() => tracing::warn!(%error, "a user signs in without groups"),
+                Err(error) if !name.is_null() && !error.is_transient() => {
+                    tracing::warn!(%error, "a user signs in without groups")
+                }
                 info => add_user_info(&mut claims, info?)?,
             }
         }

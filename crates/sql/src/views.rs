@@ -46,6 +46,8 @@ pub struct Binding {
     pub columns: BTreeMap<String, Vec<String>>,
     /// Whether it names something, however indirectly, that has changed in a way that its own digest does not show.
     names_a_changed_one: bool,
+    /// The views that it reads, however indirectly.
+    views: BTreeSet<String>,
 }
 
 impl Binding {
@@ -120,6 +122,9 @@ impl Expansions {
         };
         let has_changed = within.binding.borrow().has_changed(view);
         self.binding.borrow_mut().names_a_changed_one |= has_changed;
+        let mut views = within.binding.take().views;
+        views.insert(name.into());
+        self.binding.borrow_mut().views.extend(views.iter().cloned());
         if !has_lent.get() {
             return Ok(Arc::new(Expanded(plan)));
         }
@@ -129,7 +134,7 @@ impl Expansions {
             let message = format!("{view} shares nothing until an admin replaces it: {why}");
             return Err(Error::user("forbidden", message).into());
         }
-        snapshot.require_unchanged_view(name)?;
+        snapshot.require_unchanged_view(name, &views)?;
         Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
     }
 
@@ -203,6 +208,8 @@ pub fn names_in(sql: &str) -> BTreeSet<String> {
 /// The tables and views that somebody must be allowed to read, to run this query.
 pub fn grants_needed(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String> {
     let mut needed = relations_in(query);
+    // A name that is not ASCII may be folded otherwise, and so miss its WITH table.
+    needed.retain(|name| !name.is_ascii() || query.visit(&mut TableSearch { name, hiding: 0 }).is_break());
     let (mut rest, mut seen) = (Vec::from_iter(needed.clone()), BTreeSet::new());
     while let Some(name) = rest.pop() {
         let Some(view) = snapshot.views.get(&name).filter(|_| seen.insert(name.clone())) else { continue };

@@ -19,6 +19,7 @@ use super::digits::thousands;
 const CHUNKS_AHEAD: usize = 16;
 /// A coordinator drops a client that reads nothing for 30 s, and a busy store can hold up the writer for longer than that.
 const MOST_WAIT_FOR_WRITER: Duration = Duration::from_secs(15);
+const ACCESS_LIST: &str = "system.posix_acl_access";
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
@@ -108,6 +109,16 @@ fn replace(path: &Path, content: &mut impl Read) -> std::io::Result<()> {
         _ = fchown(&unfinished, Some(old.uid()), None);
         let kept = if fchown(&unfinished, None, Some(old.gid())).is_ok() { 0o777 } else { 0o707 };
         unfinished.as_file().set_permissions(Permissions::from_mode(old.mode() & kept))?;
+        // With an access list, the mode's bits for the group are only the most that the list may give.
+        let mut list = vec![0; 64 << 10];
+        if let Ok(length) = rustix::fs::getxattr(&path, ACCESS_LIST, &mut list[..]) {
+            rustix::fs::fsetxattr(
+                &unfinished,
+                ACCESS_LIST,
+                &list[..length],
+                rustix::fs::XattrFlags::empty(),
+            )?;
+        }
     }
     unfinished.as_file().sync_all()?;
     unfinished.persist(&path)?;

@@ -20,6 +20,7 @@ use super::manifest::Manifest;
 use super::{CatalogKind, Folder, Up, down, process};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const RESTART_WITHIN: Duration = Duration::from_secs(10);
 
 /// The line that a holder prints once the cluster serves.
 #[derive(Serialize, Deserialize)]
@@ -85,8 +86,9 @@ pub(super) async fn hold() -> Result<()> {
         cluster = now;
         if cluster.nodes.iter().any(|node| process::is_dying(node) && !process::is_stopping(&cluster, node)) {
             turn.lock()?;
-            // The node's log says why it does not start, and the next look tries again.
-            cluster = one_worker(&dir).start().await.unwrap_or(cluster);
+            // It may be waiting for another that has crashed meanwhile. The next look starts whichever is down.
+            _ = tokio::time::timeout(RESTART_WITHIN, one_worker(&dir).start()).await;
+            cluster = described().unwrap_or(cluster);
             turn.unlock()?;
         }
     }

@@ -246,13 +246,13 @@ impl Coordinator {
         self.snapshot_to_read(false).await?;
         let known = self.catalog.known();
         let changed = self.plan_aside(caller, move || Ok(ballpark_sql::changed_views(&known))).await?;
-        let backup = self.listed(changed);
+        let backup = self.listed(changed, caller);
         // A version that the catalog loses would make this cluster seem another to the next backup.
         self.offer_to_witnesses(backup.snapshot).await;
         Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), ..backup })
     }
 
-    fn listed(&self, changed_views: BTreeSet<String>) -> Backup {
+    fn listed(&self, changed_views: BTreeSet<String>, caller: &Caller) -> Backup {
         // The tables must be of the very version that the receipts are of.
         let history = self.catalog.referenced();
         let snapshot = history.latest();
@@ -265,7 +265,9 @@ impl Coordinator {
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names =
             snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staged_by_a_load(name));
-        let unsound = unsound_views(snapshot, changed_views);
+        // Only the caller knows which groups the views' authors are in.
+        let seen = caller.sight_of(snapshot, snapshot);
+        let unsound = unsound_views(&seen, changed_views);
         let readers = names.map(|name| match unsound.contains(name) {
             true => (name.clone(), BTreeSet::new()),
             false => (name.clone(), snapshot.access.readers_of(name).clone()),
