@@ -10,6 +10,6 @@ CA12, CA40. Found by a model tester of the clients.
 
 **Test.** `tests/defects/test_unmeant_changes.py`.
 
-**Cost.** A script whose last statement is too late to cancel exits with 1, though all of it ran. Its notice says so.
+**Cost.** A script whose last statement is too late to cancel ends as interrupted, though all of it ran. Its notice says so.
 
-**Who tried to break it.** A model tester of rights. In a shell script of several `ballpark query` commands, a press that is too late for one lets the next run (PC07). That stays: a shell stops only if its child dies of the signal, and a change that has happened must not seem to have failed.
+**Who tried to break it.** A model tester of rights. In a shell script of several `ballpark query` commands, a press that is too late for one let the next run (PC07). A shell stops only if its child dies of the signal, so the command does, once it has told the outcome.

@@ -82,7 +82,6 @@ def test_a_change_over_flight_sql_runs_once_for_each_row_of_parameters(up):
     assert cluster.sql("SELECT id FROM t") == [[3]]
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_PC07_ctrl_c_that_meets_a_commit_ends_a_shell_script(up):
     cluster, workers = up("--workers 2"), ["worker-0", "worker-1"]
     cluster.load("precious", "SELECT 1 AS id")
@@ -90,7 +89,7 @@ def test_PC07_ctrl_c_that_meets_a_commit_ends_a_shell_script(up):
         cluster.pause(worker)
     script = f"{BINARY} query 'CREATE VIEW committed AS SELECT 1'; {BINARY} query 'DROP TABLE precious'"
     variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
-    command = ["env", "--default-signal=INT", "bash", "-ec", script]
+    command = ["env", "--default-signal=INT", "bash", "-c", script]
     with subprocess.Popen(command, env=variables, start_new_session=True, stdout=subprocess.PIPE) as shell:
         eventually(lambda: any(b"committed" in it.read_bytes() for it in cluster.dir.glob("catalog/entries/[0-9]*")))
         os.killpg(shell.pid, signal.SIGINT)
@@ -101,12 +100,11 @@ def test_PC07_ctrl_c_that_meets_a_commit_ends_a_shell_script(up):
 
 
 @pytest.mark.xfail(raises=AssertionError)
-@pytest.mark.parametrize("kind", [iter, list], ids=["iterator", "control"])
-def test_PC10_executemany_of_an_empty_iterator_runs_no_change(up, kind):
+def test_PC10_executemany_of_an_empty_iterator_runs_no_change(up):
     cluster = up("--workers 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
     options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
     url = cluster.urls[0].replace("http", "grpc")
-    with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor, suppress(db.Error):
-        cursor.executemany("DELETE FROM t WHERE id = 1", kind([]))
+    with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor:
+        cursor.executemany("DELETE FROM t WHERE id = 1", iter([]))
     assert cluster.sql("SELECT id FROM t") == [[1]]

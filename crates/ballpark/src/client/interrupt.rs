@@ -8,6 +8,7 @@ use ballpark_error::{Error, Result};
 use futures::future::{OptionFuture, pending};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use nix::sys::signal::{SIGINT, SigHandler, raise};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +47,17 @@ impl CtrlC {
             () = self.pressed(1) => Err(Error::user("cancelled", "cancelled; no further statement was run")),
             outcome = work => Ok(outcome),
         }
+    }
+
+    /// After a press, the command dies of the signal. That alone makes a shell stop its own script.
+    pub fn pass_on(&self, outcome: Result<()>) -> Result<()> {
+        if *self.0.borrow() > 0 {
+            _ = outcome.as_ref().inspect_err(|error| super::shell::complain(error));
+            // SAFETY: the default action runs no code of ours.
+            _ = unsafe { nix::sys::signal::signal(SIGINT, SigHandler::SigDfl) };
+            _ = raise(SIGINT);
+        }
+        outcome
     }
 }
 

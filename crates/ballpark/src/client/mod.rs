@@ -114,7 +114,8 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Query { sql: Some(sql), options } => {
-                query::show(&Client::from_env()?, &sql, &options, &interrupt::CtrlC::listen()?).await
+                let (client, ctrl_c) = (Client::from_env()?, interrupt::CtrlC::listen()?);
+                ctrl_c.pass_on(query::show(&client, &sql, &options, &ctrl_c).await)
             }
             Self::Query { sql: None, options } => shell::run(&Client::from_env()?, options).await,
             Self::LoadFilesOf => {

@@ -22,8 +22,21 @@ const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it. Tab co
   \format NAME    table, ndjson or csv
   \q              leave";
 
-pub async fn run(client: &Client, mut options: Options) -> Result<()> {
-    let interactive = std::io::stdin().is_terminal();
+/// Ctrl-C ends all of a script, but only one entry of a person's.
+pub async fn run(client: &Client, options: Options) -> Result<()> {
+    if std::io::stdin().is_terminal() {
+        return read_entries(client, options, None).await;
+    }
+    let ctrl_c = CtrlC::listen()?;
+    ctrl_c.pass_on(read_entries(client, options, Some(ctrl_c.clone())).await)
+}
+
+pub fn complain(error: &Error) {
+    eprintln!("{} {}", style("error:").for_stderr().red().bold(), super::printable_lines(error));
+}
+
+async fn read_entries(client: &Client, mut options: Options, of_script: Option<CtrlC>) -> Result<()> {
+    let interactive = of_script.is_none();
     let config = Config::builder().completion_type(CompletionType::List).build();
     let mut editor = Editor::<Names, DefaultHistory>::with_config(config).map_err(Error::bug)?;
     let names = Names::default();
@@ -34,8 +47,6 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         let _ = editor.load_history(history);
         println!(r"Ballpark {}. \? for help.", env!("CARGO_PKG_VERSION"));
     }
-    // Ctrl-C ends all of a script, but only one entry of a person's.
-    let of_script = (!interactive).then(CtrlC::listen).transpose()?;
     let mut pending = String::new();
     loop {
         if interactive && pending.is_empty() {
@@ -70,9 +81,7 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         let ctrl_c = of_script.clone().map_or_else(CtrlC::listen, Ok)?;
         match obey(client, &entry, &mut options, &ctrl_c).await {
             Err(error) if !interactive => return Err(error),
-            Err(error) if error.code != "cancelled" => {
-                eprintln!("{} {}", style("error:").red().bold(), super::printable_lines(error))
-            }
+            Err(error) if error.code != "cancelled" => complain(&error),
             _ => {}
         }
     }
