@@ -1,6 +1,6 @@
 # Sound requests of drivers were refused, or misread
 
-**Found by.** Model testers of the clients (CA27 to CA31, CA35, CA44, CB02, CB03, CB15). W70 was known.
+**Found by.** Model testers of the clients (CA09, CA27 to CA32, CA35, CA36, CA44, CB02, CB03, CB15, CB19, CB22). W70 was known.
 
 | How it showed | Fix |
 |---|---|
@@ -11,6 +11,10 @@
 | A decimal's sign and point counted as digits, so its neighbour was rounded (CB15). | They do not. |
 | `CLOSE ALL` closed nothing (CA27). `SHOW` knew neither an admin's time limit nor `application_name` (CA28, CA29). | It closes all, and both are shown. |
 | An aggregate of an empty catalog had no row, unless it was a bare count (CA35). | Each aggregate is replaced by its value for no rows. |
+| A thousand parameters after `IN` were over the limit on words (CB19). | Each counts as one value. |
+| Over Flight SQL, a time of day or a span was cast to Arrow's name for its type (CA32). | Each type is written as one that SQL has. |
+| JDBC's `{fn right('Oslo', 6)}` was `o` (CB22). | The start of that one spelling is at least 1. DuckDB would count it from the end. |
+| A query of files failed in `export`, and with `IN $1` (CA36, CA09). | The files are found and loaded in both. |
 | `ballpark.ibis` could create no table (CA31). | Its dialect has PostgreSQL's types. |
 
 **Tests.** `tests/defects/test_result_types.py`, and `test_a_parameter_may_stand_*` in `test_remnants.py`. asyncpg itself is not installed for the tests, which send its messages through libpq.

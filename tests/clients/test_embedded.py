@@ -113,3 +113,13 @@ def test_a_file_hides_no_table_whose_name_its_own_begins_with():
     write("./orders-new.parquet", 1)
     new = "SELECT 1 FROM 'orders-new.parquet' WHERE n = orders.n"
     assert query(f"SELECT COUNT(*) AS n FROM 'orders.parquet' WHERE NOT EXISTS ({new})").stdout == "n\n2\n"
+
+
+def test_a_query_of_files_can_be_exported():
+    subprocess.run([BINARY, "export", "SELECT COUNT(*) AS n FROM 'events/*.parquet'", "out.parquet"], check=True)
+    assert duckdb.execute("FROM 'out.parquet'").fetchall() == [(1000,)]
+
+
+def test_a_query_of_files_takes_a_list_after_in():
+    with ballpark.Client() as client:
+        assert client.query("SELECT SUM(n) FROM 'events/a.parquet' WHERE n IN $1", [[7, 9]]).exact().rows == [(16,)]

@@ -65,3 +65,17 @@ def test_what_cannot_be_run_is_refused_with_advice(cluster, call):
 def test_a_median_of_decimals_that_are_far_apart(cluster):
     cluster.load("far", f"SELECT v::DECIMAL(38, 2) AS v FROM (VALUES ('-9{'0' * 35}'), ('9{'0' * 35}')) t(v)")
     cluster.check("SELECT MEDIAN(v) FROM far")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/sql.md lists these differences")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        r"SELECT regexp_matches('aéa', '\B')",
+        "SELECT COUNT(*) FROM t WHERE d = '1.2551'",
+        "SELECT seen::TEXT FROM (SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00' AS seen) v",
+    ],
+    ids=["inside_a_letter", "quoted_number", "instant_as_text"],
+)
+def test_a_known_difference_from_duckdb(cluster, sql):
+    cluster.check(sql)

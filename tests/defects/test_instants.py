@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 #: Each statement runs often enough for the driver to prepare it, with noon in UTC for each parameter.
@@ -50,7 +52,27 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
     cluster.sql("UPDATE declared SET added = t")
     cluster.sql("CREATE TABLE copied AS SELECT * FROM declared")
     cluster.sql(f"CREATE VIEW viewed AS SELECT {plain} AS wall, {zoned} AS t")
-    tables = ["declared", "copied", "viewed", f"(VALUES ({zoned})) v(t)"]
+    for zone in ("Europe/Oslo", None):
+        pq.write_table(pa.table({"t": pa.array([1767268800_000], pa.timestamp("ms", zone))}), tmp_path / "a.parquet")
+        cluster.run("load", "of_parquet", tmp_path / "a.parquet")
+    cluster.run("load", "unzoned", tmp_path / "a.parquet")
+    cluster.run("load", "of_text", "-", input="t\n2026-01-01T14:00:00+02:00\n")
+    cluster.run("load", "of_flag", "-", "--type", "t=TIMESTAMPTZ", input="t\n2026-01-01 12:00:00\n")
+    cluster.run("export", "viewed", tmp_path / "b.parquet")
+    cluster.run("load", "exported", tmp_path / "b.parquet")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.sql("DROP TABLE copied")
+    cluster.run("restore", tmp_path / "backup", "copied")
+    tables = [
+        "declared",
+        "copied",
+        "viewed",
+        "of_parquet",
+        "of_text",
+        "of_flag",
+        "exported",
+        f"(VALUES ({zoned})) v(t)",
+    ]
     instants = [
         *(f"SELECT * FROM {table}" for table in tables),
         "SELECT added AS t FROM declared",
@@ -68,6 +90,7 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
     local_times = [
         *(f"SELECT wall AS t FROM {table}" for table in tables[:3]),
         "SELECT t AT TIME ZONE 'UTC' AS t FROM declared",
+        "SELECT t FROM unzoned",
         "SELECT t::TIMESTAMP AS t FROM declared",
         "SELECT t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/London' AS t FROM declared",
         "SELECT CASE WHEN t < now() THEN wall END + (t - t) AS t FROM declared",
@@ -92,3 +115,9 @@ def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_not_beside_a
     assert outcomes == ["none"] * 3 + [AT_NOON] * 3
     rows = cluster.sql("SELECT EXTRACT(hour FROM t), EXTRACT(hour FROM wall), COUNT(*) FROM stops GROUP BY ALL")
     assert rows == [[12, 21, 7]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every session is in UTC")
+def test_the_day_of_an_instant_is_that_of_jdbcs_zone(cluster):
+    day = "SELECT (TIMESTAMPTZ '2025-12-31 20:00:00+00')::DATE + INTERVAL 12 HOUR"
+    assert in_tokyo(cluster, day) == [NOON_IN_TOKYO]

@@ -2,7 +2,7 @@
 
 import datetime
 import subprocess
-from contextlib import closing
+from contextlib import closing, suppress
 from decimal import Decimal
 from urllib.parse import urlsplit
 
@@ -11,7 +11,8 @@ import ballpark.ibis
 import psycopg
 import pytest
 import sqlalchemy
-from harness import Refused
+from adbc_driver_flightsql import dbapi
+from harness import Refused, eventually
 
 KEY = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
 RANGE = "SELECT AVG(kg) AS kg, MIN(kg) AS kg_low FROM shops"
@@ -182,3 +183,45 @@ def test_jdbc_reads_a_statement_as_well_once_it_has_prepared_it(cluster, tmp_pat
     url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any?binaryTransfer=false"
     lines = subprocess.check_output([*java, url, cluster.token], text=True).splitlines()
     assert lines == ["2026 1 6"] * 7 + ["2026 1 3.225"] * 2
+
+
+def test_a_query_of_bounds_has_one_now_and_one_line_in_the_history(cluster, db):
+    rows = "(SELECT now() AS asked, COUNT(*) AS seen FROM shops) d"
+    sound, failing = f"SELECT seen_low FROM {rows} WHERE asked = now()", f"SELECT (seen_low || 'x')::INT FROM {rows}"
+    assert db.execute(sound).fetchall() == [(2,)]
+    with pytest.raises(psycopg.DataError):
+        db.execute(failing)
+
+    def history():
+        with suppress(Refused):
+            lines = [it for it in cluster.sql("SELECT statement, outcome FROM query_history") if "AS asked" in it[0]]
+            return len(lines) >= 2 and lines
+
+    assert sorted(eventually(history)) == sorted([[sound, "exact"], [failing, "failed"]])
+
+
+@pytest.mark.parametrize("kind", [int, str, Decimal])
+def test_thousands_of_parameters_may_follow_in(db, kind):
+    values = [kind(it) for it in range(4, 5000)]
+    sql = f"SELECT kg FROM shops WHERE kg IN ({', '.join(['%s'] * len(values))})"
+    assert db.execute(sql, values).fetchall() == [(4,)]
+
+
+def test_a_time_of_day_and_a_span_may_be_parameters_over_flight_sql(cluster):
+    options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
+    with dbapi.connect(cluster.urls[0].replace("http", "grpc"), options, autocommit=True) as db, db.cursor() as cursor:
+        span = datetime.timedelta(days=-1, microseconds=5)
+        later = cursor.execute("SELECT seen + $1 FROM shops WHERE opens = $2", (span, datetime.time(9)))
+        assert later.fetchall() == [(datetime.datetime(2026, 7, 1, 16, 5) + span,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="JDBC's getMaxColumnNameLength asks this")
+def test_the_catalog_says_how_long_a_name_may_be(db):
+    assert db.execute("SELECT typlen FROM pg_catalog.pg_type WHERE typname = 'name'").fetchall() == [(64,)]
+
+
+def test_a_bound_does_not_take_the_name_of_a_column_in_csv(cluster):
+    cluster.load("trips", "SELECT range AS id, range % 100 AS kg FROM range(1000000)")
+    sql = "SELECT AVG(kg) AS kg, AVG(kg + 1) AS kg_low FROM trips"
+    heading = cluster.run("query", sql, "--until", "9%", "--max-step", "0.1", "--format", "csv").stdout.splitlines()[0]
+    assert heading == "kg,kg_low_,kg_high_,kg_low,kg_low_low,kg_low_high"

@@ -16,6 +16,8 @@ use crate::read::nested::{UUID, logical_type};
 const JSON: DataType = DataType::LargeUtf8;
 /// Stands for TIME there, as [`UUID`] does for its namesake.
 const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
+/// What `--type` gives for TIMESTAMPTZ. No other name has this unit.
+const INSTANT: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
 
 /// The name of a file's column, and how much of that is the name of its outermost field.
 pub(crate) type Source<'a> = (&'a String, usize);
@@ -231,13 +233,19 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
-        self.named_type(target)
-            .map(|named| if [JSON, TIME, UUID].contains(named) { &DataType::Utf8View } else { named })
+        self.named_type(target).map(|named| match named {
+            _ if [JSON, TIME, UUID].contains(named) => &DataType::Utf8View,
+            _ if *named == INSTANT => &DataType::Timestamp(TimeUnit::Microsecond, None),
+            _ => named,
+        })
     }
 
     pub(crate) fn logical_type_of(&self, target: &str) -> Option<LogicalType> {
-        self.named_type(target)
-            .and_then(|named| logical_type(named).or((*named == JSON).then_some(LogicalType::Json)))
+        self.named_type(target).and_then(|named| match named {
+            _ if *named == JSON => Some(LogicalType::Json),
+            _ if *named == INSTANT => Some(LogicalType::Instant),
+            _ => logical_type(named),
+        })
     }
 
     pub(crate) fn is_named_json(&self, target: &str) -> bool {
@@ -277,6 +285,7 @@ fn typed(text: &str) -> Result<(String, DataType)> {
         Some(LogicalType::Json) => JSON,
         Some(LogicalType::Time) => TIME,
         Some(LogicalType::Uuid) => UUID,
+        Some(LogicalType::Instant) => INSTANT,
         _ => column.data_type().clone(),
     };
     Ok((name, named))

@@ -8,10 +8,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, ArrowPrimitiveType, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, IntervalMonthDayNanoType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -342,6 +342,22 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         DataType::Timestamp(TimeUnit::Nanosecond, None) => {
             let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
             return literal(&ballpark_storage::convert(&value.slice(0, 1), &micros)?);
+        }
+        // SQL has no names for these.
+        DataType::UInt8 | DataType::UInt16 | DataType::UInt32 => {
+            return literal(&cast(value, &DataType::Int64)?);
+        }
+        DataType::UInt64 => return literal(&cast(value, &DataType::Decimal128(20, 0))?),
+        DataType::Float16 => return literal(&cast(value, &DataType::Float32)?),
+        DataType::Date64 => return literal(&cast(value, &DataType::Date32)?),
+        DataType::Time32(_) | DataType::Time64(_) => Some("TIME".into()),
+        DataType::Duration(_) | DataType::Interval(_) => {
+            let strictly = CastOptions { safe: false, ..CastOptions::default() };
+            let spans = cast_with_options(value, &IntervalMonthDayNanoType::DATA_TYPE, &strictly)?;
+            let span = spans.as_primitive::<IntervalMonthDayNanoType>().iter().next().flatten().map(|it| {
+                format!("{} months {} days {} microseconds", it.months, it.days, it.nanoseconds / 1000)
+            });
+            return Ok(text::literal(span.as_deref(), Some("INTERVAL")));
         }
         kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_sql::type_name(kind)),
         kind if kind.is_string() || kind.is_null() => None,

@@ -7,7 +7,7 @@
 //! `x`, it is not called exact, and its bounds are the doubles on either side.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
@@ -17,8 +17,9 @@ use ballpark_error::{Error, Result};
 use ballpark_finalize::{InView, Largest};
 use ballpark_plan::{ExactPlan, Statement};
 use ballpark_sql::ParameterType;
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 
+use crate::audit::Audit;
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
 use crate::picking::Picking;
@@ -93,7 +94,7 @@ impl Gateway {
         earshot: Earshot,
     ) -> Result<Whole> {
         let request = QueryRequest { cancellation: Some(cancellation.clone()), ..QueryRequest::new(sql) };
-        Ok(of_a_change(&self.last_of(request, caller, earshot).await?))
+        Ok(of_a_change(&last_of(self.query(request, caller, earshot).await?).await?))
     }
 
     pub async fn whole(
@@ -105,10 +106,10 @@ impl Gateway {
     ) -> Result<Whole> {
         let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
         check_length(sql).inspect_err(refused)?;
-        let Some((Wrapper { subquery, .. }, plan, picking)) =
-            self.wrapper(sql, precision, caller).await.inspect_err(refused)?
+        let Some((wrapper, _, picking)) = self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
-            let last = self.last_update(sql, precision, InView::All, caller, earshot).await?;
+            let last =
+                last_of(self.query(request_for(sql, precision, InView::All), caller, earshot).await?).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
@@ -116,12 +117,41 @@ impl Gateway {
             let rows = table(&last, estimated, precision)?;
             return Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread });
         };
+        let mut audit = self.audit(caller, "query", sql);
+        audit.entry.client = earshot.address();
+        let whole = self.wrapped((sql, wrapper, picking), precision, caller, earshot, &mut audit).await;
+        whole.inspect_err(|error| {
+            if error.code != "cancelled" {
+                audit.refused(error)
+            }
+        })
+    }
+
+    /// Runs the subquery, and then the rest. In the history they are one query.
+    async fn wrapped(
+        &self,
+        (sql, wrapper, picking): (&str, Wrapper, Picking),
+        precision: Precision,
+        caller: &Caller,
+        earshot: Earshot,
+        audit: &mut Audit,
+    ) -> Result<Whole> {
         let largest = if picking.is_by_keys { Largest::ALL } else { precision.largest };
         let precision = Precision { bounds: true, largest, ..precision };
         let (began, mut asked) = (Instant::now(), precision);
-        let (last, rows) = loop {
-            let last = self.last_update(&subquery, asked, picking.in_view, caller, earshot.clone()).await?;
+        let (wrapper, is_history_whole) = (Arc::new(wrapper), self.gather_history_for(sql, caller).await);
+        let (mut last, plan, rows) = loop {
+            let (request, listener) =
+                (request_for(&wrapper.subquery, asked, picking.in_view), earshot.clone());
+            let updates = self.coordinator.query(request, caller, move || listener.has_client()).await;
+            let updates = updates.inspect_err(|error| self.metrics.refused(error))?;
+            let last = last_of(updates.inspect(|update| audit.note(update))).await?;
+            // So it ends if its client leaves now.
+            audit.entry.outcome = "cancelled".into();
             let rows = table(&last, &last.estimated, precision)?;
+            let (given, around) = (widely_known_columns(rows.schema_ref()), wrapper.clone());
+            let now = self.coordinator.now_of(&wrapper.subquery, &last, caller)?;
+            let plan = self.coordinator.plan_aside(caller, move || around.plan(given, now)).await?;
             let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
             let rows = self
                 .coordinator
@@ -130,12 +160,16 @@ impl Gateway {
             // Of no rows, an aggregate makes NULLs. The groups that it wants may be ones that the sample has not met.
             let has_nothing = rows.columns().iter().any(|column| column.null_count() == column.len());
             if !(picking.is_by_keys && has_nothing && last.state == State::Stopped) {
-                break (last, rows);
+                break (last, plan, rows);
             }
             asked.until = None;
         };
+        if !is_history_whole {
+            last.notice = Some(HISTORY_IS_BEHIND.into());
+        }
         let rows = cast_to(columns(&plan.schema, &[], precision), rows.columns(), rows.num_rows())?;
         last.unread.hold(&rows)?;
+        audit.entry.outcome = last.state.name().into();
         Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread })
     }
 
@@ -161,7 +195,7 @@ impl Gateway {
             let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
             if columns.fields()[schema.fields().len()..].iter().any(|bound| wrapper.names(bound.name())) {
                 let planning = move || {
-                    let plan = wrapper.plan(columns.clone())?;
+                    let plan = wrapper.plan(columns.clone(), SystemTime::now())?;
                     let each = columns.fields().iter().enumerate();
                     let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
                     let picking = Picking::of(&plan.logical, each)?;
@@ -172,30 +206,24 @@ impl Gateway {
         }
         Ok(None)
     }
+}
 
-    async fn last_update(
-        &self,
-        sql: &str,
-        Precision { until, largest, confidence, .. }: Precision,
-        in_view: InView,
-        caller: &Caller,
-        earshot: Earshot,
-    ) -> Result<Update> {
-        // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
-        let max_rows = if until.is_some() { usize::MAX } else { 1 };
-        let request =
-            QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) };
-        self.last_of(request, caller, earshot).await
-    }
+fn request_for(
+    sql: &str,
+    Precision { until, largest, confidence, .. }: Precision,
+    in_view: InView,
+) -> QueryRequest {
+    // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
+    let max_rows = if until.is_some() { usize::MAX } else { 1 };
+    QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) }
+}
 
-    async fn last_of(&self, request: QueryRequest, caller: &Caller, earshot: Earshot) -> Result<Update> {
-        let updates = self.query(request, caller, earshot);
-        let last = updates.await?.fold(None, async |_, update| Some(update)).await;
-        let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
-        match last.state {
-            State::Exact | State::Stopped => Ok(last),
-            _ => Err(last.error.unwrap_or_else(|| Error::user("cancelled", "the query was cancelled"))),
-        }
+async fn last_of(updates: impl Stream<Item = Update>) -> Result<Update> {
+    let last = updates.fold(None, async |_, update| Some(update)).await;
+    let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
+    match last.state {
+        State::Exact | State::Stopped => Ok(last),
+        _ => Err(last.error.unwrap_or_else(|| Error::user("cancelled", "the query was cancelled"))),
     }
 }
 

@@ -9,6 +9,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
@@ -108,7 +109,7 @@ impl Wrapper {
     }
 
     /// `columns` are the subquery's, with their bounds.
-    pub fn plan(&self, columns: SchemaRef) -> Result<ExactPlan> {
+    pub fn plan(&self, columns: SchemaRef, now: SystemTime) -> Result<ExactPlan> {
         if ballpark_sql::parse::query_as_written(&self.around).is_err() {
             let message =
                 "only a SELECT can name a subquery's bounds; explain or store the subquery by itself";
@@ -122,7 +123,7 @@ impl Wrapper {
                 "a query that selects a subquery's bounds can read nothing else; join inside the subquery";
             Error::user("unsupported", message)
         };
-        let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
+        let plan = ballpark_plan::plan_exactly_at(&self.around, &snapshot, "it selects bounds", now);
         let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
         // These could multiply rows.
         let (mut multiplies, mut is_shared) = (false, false);

@@ -14,13 +14,13 @@ use datafusion::logical_expr::utils::{
     conjunction, find_out_reference_exprs, split_conjunction, split_conjunction_owned,
 };
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
+    BinaryExpr, Distinct, Expr, Filter, Join, JoinType, LogicalPlan, Operator, Projection, Subquery, lit,
 };
 use itertools::Itertools;
 
 use super::once;
 use super::scopes::was_unnamed;
-use super::totals::Total;
+use super::totals::{Total, is_correlated_value};
 
 /// What the names of [`name_keys`] begin with.
 const KEY: &str = "#key ";
@@ -75,6 +75,12 @@ fn is_correlated(plan: &LogicalPlan) -> bool {
 /// An inner join's conditions on the outer row, as a filter above it.
 fn lift_out_of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match node {
+        // An EXISTS or an IN has become a value, which no ON can have.
+        LogicalPlan::Join(Join { filter: Some(on), .. })
+            if on.exists(|it| Ok(is_correlated_value(it)))? =>
+        {
+            refuse()
+        }
         LogicalPlan::Join(mut join)
             if join.join_type == JoinType::Inner
                 && join.filter.as_ref().is_some_and(Expr::contains_outer) =>
@@ -90,7 +96,17 @@ fn lift_out_of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     }
 }
 
-fn admitted(expr: Expr) -> Result<Transformed<Expr>> {
+fn admitted(mut expr: Expr) -> Result<Transformed<Expr>> {
+    // What an EXISTS selects does not matter.
+    if let Expr::Exists(it) = &mut expr
+        && let LogicalPlan::Projection(selected) = &*it.subquery.subquery
+        && selected.expr.iter().any(Expr::contains_outer)
+    {
+        it.subquery.subquery =
+            LogicalPlan::Projection(Projection::try_new(vec![lit(true)], selected.input.clone())?).into();
+        it.subquery.outer_ref_columns = it.subquery.subquery.all_out_ref_exprs();
+        return Ok(Transformed::yes(admitted(expr)?.data));
+    }
     let (rows, used) = match &expr {
         Expr::Exists(it) => (&it.subquery.subquery, Some(Use::Exists)),
         Expr::InSubquery(it) => (&it.subquery.subquery, Some(Use::In)),

@@ -172,14 +172,15 @@ impl<'a> Names<'a> {
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Planned<Arc<dyn TableSource>> {
         ballpark_memory::carry_on()?;
-        let (Some(snapshot), None | Some("ballpark"), None | Some("public")) =
-            (self.snapshot, name.catalog(), name.schema())
-        else {
-            return Err(
-                Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()
-            );
+        let unknown =
+            || Err(Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into());
+        let (Some(snapshot), None | Some("public")) = (self.snapshot, name.schema()) else {
+            return unknown();
         };
         self.views.require_read(name.table(), snapshot)?;
+        if name.catalog().is_some_and(|catalog| catalog != "ballpark") {
+            return unknown();
+        }
         let source = match snapshot.views.get(name.table()) {
             Some(view) => self.views.expand(name.table(), view, snapshot)?,
             None => Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }),

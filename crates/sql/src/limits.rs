@@ -66,8 +66,8 @@ pub fn afford_tokens(sql: &str) -> Result<()> {
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
     let refuse = |message: String| Err(ParserError::ParserError(message));
     let all = || tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
-    let is_value = |token: &&Token| matches!(token, Token::Number(..) | Token::SingleQuotedString(_));
-    if all().filter(|it| !is_value(it) && **it != Token::Comma).count() > MOST_TOKENS {
+    let words = all().filter(is_word).count();
+    if words > MOST_TOKENS && words - words_of_parameters(&all().collect_vec()) > MOST_TOKENS {
         return refuse(format!("the query has over {MOST_TOKENS} words and operators"));
     }
     if all().filter(is_value).count() > MOST_VALUES {
@@ -92,6 +92,33 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
         return refuse("calls, CASEs and subqueries are nested too deeply".into());
     }
     Ok(())
+}
+
+fn is_value(token: &&Token) -> bool {
+    matches!(token, Token::Number(..) | Token::SingleQuotedString(_))
+}
+
+fn is_word(token: &&Token) -> bool {
+    !is_value(token) && **token != Token::Comma
+}
+
+/// A parameter is bound as `('a')` or `(CAST('1' AS INTEGER))`. After a comma, all of that counts as one value.
+fn words_of_parameters(tokens: &[&Token]) -> usize {
+    use Token::{Comma, LParen, Number, RParen, SingleQuotedString as Text, Word};
+    let length = |rest: &[&Token]| match rest {
+        [Comma, LParen, Text(_), RParen, ..] => 4,
+        [Comma, LParen, Word(cast), LParen, Text(_), Word(_), Word(_), rest @ ..]
+            if cast.keyword == Keyword::CAST =>
+        {
+            match rest {
+                [RParen, RParen, ..] => 9,
+                [LParen, Number(..), Comma, Number(..), RParen, RParen, RParen, ..] => 14,
+                _ => 0,
+            }
+        }
+        _ => 0,
+    };
+    (0..tokens.len()).flat_map(|at| &tokens[at..at + length(&tokens[at..])]).copied().filter(is_word).count()
 }
 
 /// About how many tokens the parser reads at worst. It backtracks, so each call, CASE or subquery multiplies

@@ -79,6 +79,7 @@ const DATE_PARTS: [(&str, &str); 16] = [
 
 /// Leaves alone whatever it does not know.
 pub fn spell_out(expr: &mut Expr) -> Result<()> {
+    keep_start_of_right(expr);
     let Expr::Function(call) = expr else { return Ok(()) };
     let name = call.name.to_string().to_lowercase();
     let known = RENAMED.iter().find(|(theirs, _)| *theirs == name).map(|(_, known)| known);
@@ -115,6 +116,21 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         *expr = spelled;
     }
     Ok(())
+}
+
+/// JDBC writes `{fn right(s, n)}` as `substring(s from (length(s)+1-n))`. If `s` is short, that start would count from its end.
+fn keep_start_of_right(expr: &mut Expr) {
+    if let Expr::Substring {
+        expr: text,
+        substring_from: Some(start),
+        substring_for: None,
+        special: false,
+        ..
+    } = expr
+        && start.to_string().starts_with(&format!("(length({text}) + 1 - "))
+    {
+        call_on(start, "greatest", Some(Expr::value(Value::Number("1".into(), false))));
+    }
 }
 
 fn has_clauses(call: &Function) -> bool {

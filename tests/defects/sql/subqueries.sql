@@ -12,6 +12,7 @@ SELECT COUNT(*) FROM orders o WHERE NOT EXISTS (SELECT 1 FROM payments WHERE ord
 SELECT COUNT(*) FROM orders o WHERE id IN (SELECT order_id FROM payments WHERE status || amount = o.status || amount);
 SELECT COUNT(*) FROM orders o WHERE 0 < (SELECT COUNT(*) FROM payments WHERE order_id = o.id AND status = o.status);
 SELECT COUNT(*) FROM orders o WHERE 0 < (SELECT COUNT(*) FROM payments WHERE order_id = o.id AND status BETWEEN o.status AND o.status);
+SELECT COUNT(*) FROM orders o WHERE EXISTS (SELECT status FROM payments WHERE order_id = o.id);
 -- A constant decides the value.
 SELECT id, (SELECT COALESCE(5, SUM(amount)) FROM payments WHERE order_id = o.id) FROM orders o;
 SELECT id, (SELECT COUNT(*) > 0 OR 1 = 1 FROM payments WHERE order_id = o.id) FROM orders o;

@@ -23,8 +23,6 @@ const ACCESS_LIST: &str = "system.posix_acl_access";
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
-    let what =
-        if what.trim().contains(char::is_whitespace) { Export::Sql(what) } else { Export::Table(what) };
     if destination.contains("://") && !ballpark_lake::is_remote(&destination) {
         return Err(Error::user("bad_request", "export to a file, or to s3://, gs:// or az://"));
     }
@@ -39,6 +37,10 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
     if std::fs::metadata(&destination).is_ok_and(|it| !it.is_file()) {
         return Err(Error::user("bad_file", format!("{destination} is not an ordinary file; name one")));
     }
+    let what = match what.trim().contains(char::is_whitespace) {
+        true => Export::Sql(super::files::load_named(client, &what).await?),
+        false => Export::Table(what),
+    };
     let mut failures = 0;
     let (coordinator, mut reply) = loop {
         let coordinator = client.choose_alive(super::upload::SILENCE).await;

@@ -34,9 +34,13 @@ const READER_VERSION: u64 = 2;
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     // The parser does not say where a quoted name was. So it is given each string as the number of its token.
     let tokens = ballpark_server::tokens(sql).unwrap_or_default();
-    let strings =
-        tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
-    let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
+    let changes = tokens.iter().enumerate().filter_map(|(at, (token, place))| match token {
+        Token::SingleQuotedString(_) => Some((place.clone(), format!("'{at}'"))),
+        // As it will be bound, so that a list may follow IN.
+        Token::Placeholder(name) if name.starts_with('$') => Some((place.clone(), format!("({name})"))),
+        _ => None,
+    });
+    let numbered = spliced(sql, changes.collect());
     let Ok(statement) = ballpark_sql::as_written(&numbered) else { return Ok(sql.into()) };
     let mut found = Patterns { tokens: &tokens, found: Vec::new(), names: Vec::new(), tables: Vec::new() };
     let _ = statement.visit(&mut found);

@@ -139,7 +139,8 @@ fn write_csv(update: &Update) -> io::Result<()> {
     for (at, column) in update.columns.iter().enumerate() {
         names.push(Some(column.name.clone()));
         if update.rows.first().is_some_and(|row| matches!(row[at], Cell::Estimate { .. })) {
-            names.extend(["low", "high"].map(|side| Some(format!("{}_{side}", column.name))));
+            let own = update.columns.iter().map(|it| it.name.as_str());
+            names.extend(ballpark_server::names_of_bounds(&column.name, own).map(Some));
         }
     }
     if !names.is_empty() {

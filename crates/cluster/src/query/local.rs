@@ -55,6 +55,11 @@ impl Coordinator {
         self.queries.planner.plan(urgent, plan).await
     }
 
+    /// What `now()` was in the query that this update is of.
+    pub fn now_of(&self, sql: &str, update: &Update, caller: &Caller) -> Result<std::time::SystemTime> {
+        Ok(super::Bookmark::open(&update.resume, &self.catalog.secret(), sql, caller)?.asked)
+    }
+
     /// Works something out about a statement, from the tables that its plan would see.
     pub async fn inspect<T: Send + 'static>(
         &self,

@@ -62,10 +62,9 @@ pub fn leaves(
         other => {
             let (name, disguise) = (field.name().clone(), disguise_in(field).map(String::from));
             // A table that was exported has its logical types in its metadata.
-            let logical_type = if other.is_string() {
-                LogicalType::of(&field.clone().with_data_type(DataType::Utf8View))
-            } else {
-                logical_type(other)
+            let logical_type = match other.is_string() || matches!(other, DataType::Timestamp(..)) {
+                true => LogicalType::of(&field.clone().with_data_type(other.clone())),
+                false => logical_type(other),
             };
             vec![Leaf {
                 outermost: name.len(),

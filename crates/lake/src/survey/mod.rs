@@ -502,7 +502,15 @@ impl Seen {
         ];
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
-        let logical_type = known.map_or_else(|| self.logical_type(name, options), |known| known.logical_type);
+        let logical_type = match known {
+            Some(known) => known.logical_type,
+            None if has_zones && data_type == TIMESTAMP && options.type_of(name).is_none() => {
+                Some(LogicalType::Instant)
+            }
+            None => self
+                .logical_type(name, options)
+                .filter(|it| *it != LogicalType::Instant || data_type == TIMESTAMP),
+        };
         let name = known.map_or(name, |known| &known.name).into();
         Ok((
             Column { name, data_type, logical_type, origin, nulls, notation, guess: Guess::default() },

@@ -235,13 +235,8 @@ impl ExprPlanner for Dialect {
                 None,
             ))
         };
-        if let Some(planned) = sum_or_mean(raw.func.name(), &raw.args, call) {
+        if let Some(planned) = in_other_terms(raw.func.name(), raw.distinct, &raw.args, call) {
             return Ok(PlannerResult::Planned(planned));
-        }
-        // DataFusion's take no DISTINCT, though its variances do.
-        if raw.distinct && raw.func.name().starts_with("stddev") {
-            let variance = if raw.func.name() == "stddev_pop" { var_pop_udaf() } else { var_samp_udaf() };
-            return Ok(PlannerResult::Planned(sqrt(call(variance, raw.args.clone()))));
         }
         let Some(quantile) = Quantile::named(raw.func.name()) else {
             return Ok(PlannerResult::Original(raw));
@@ -274,21 +269,25 @@ impl ExprPlanner for Dialect {
             None if ["row_number", "rank", "dense_rank", "ntile"].contains(&name) => {
                 Some(cast(over(raw.func_def.clone(), raw.args.clone()), DataType::Int64))
             }
-            None => sum_or_mean(name, &raw.args, call),
+            None => in_other_terms(name, raw.distinct, &raw.args, call),
         };
         Ok(planned.map_or(PlannerResult::Original(raw), PlannerResult::Planned))
     }
 }
 
 /// SUM that cannot wrap, and AVG as that sum over a count, so that only its last step rounds.
-fn sum_or_mean(
+/// DataFusion's deviations take no DISTINCT, though its variances do.
+fn in_other_terms(
     name: &str,
+    is_distinct: bool,
     args: &[Expr],
     call: impl Fn(Arc<AggregateUDF>, Vec<Expr>) -> Expr,
 ) -> Option<Expr> {
     let sum = || call(sum_udaf(), vec![Kernel::Summand.of(args.to_vec())]);
     match (name, args) {
         ("sum", [_]) => Some(sum()),
+        ("stddev", [_]) if is_distinct => Some(sqrt(call(var_samp_udaf(), args.to_vec()))),
+        ("stddev_pop", [_]) if is_distinct => Some(sqrt(call(var_pop_udaf(), args.to_vec()))),
         ("avg", [_]) => Some(Kernel::Mean.of(vec![sum(), call(count_udaf(), args.to_vec())])),
         _ => None,
     }

@@ -33,7 +33,9 @@ pub fn check_step(step: &LogicalPlan, adapter: &Adapter) -> Result<()> {
         };
         let orders = Vec::from_iter(groups.aggr_expr.iter().map(order));
         let longest = orders.iter().max_by_key(|it| it.len());
-        if longest.is_some_and(|longest| !orders.iter().all(|it| longest.starts_with(it))) {
+        let ways =
+            longest.map(|it| [it.clone(), it.iter().map(|key| key.reverse()).collect()]).unwrap_or_default();
+        if !orders.iter().all(|it| ways.iter().any(|way| way.starts_with(it))) {
             return not_impl_err!(
                 "these aggregates need their rows in different orders; compute each in a subquery"
             );
