@@ -11,6 +11,8 @@
 | A cast failed on a group that `HAVING` drops (EA10). | It moved below its guard. | A condition that may fail stays behind one that stays. |
 | Arithmetic before `NOT IN` failed on a row with no partner (W71). | Only `bad_value` led to [the second plan](a-cast-failed-on-a-row-with-no-partner.md). | An overflow or a division by zero does too, if the subject of a `NOT IN` could have caused it. |
 
+The first version computed below the join whatever is NULL for no rows. A second model tester found that a branch of a `CASE` so lost its guard (EC01). Only means stay there.
+
 **Tests.** `tests/defects/sql/subqueries.sql`, `test_the_subject_of_a_not_in_*`, and the random queries of `correlated_subqueries_equal_duckdb`.
 
 **Cost.** A total under a `HAVING` joins all its groups, and not only those that pass. A function of a group's key is asked after a `HAVING`, and not of the rows before it.

@@ -64,9 +64,7 @@ pub use input::{Edition, Input, Reference, largest_table};
 pub use instants::TimeKind;
 pub use limits::{STACK_BYTES, afford_tokens};
 pub use literals::NO_ITEMS;
-pub use names::{
-    column_type_name, declared_type_name, name_in_sql, normalize, quoted, table_name, type_name,
-};
+pub use names::{column_type_name, name_in_sql, normalize, quoted, table_name, type_name};
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
 pub use once::Once;
 pub use order::Outline;

@@ -63,8 +63,3 @@ pub fn column_type_name(column: &Field) -> String {
     let logical = LogicalType::of(column).filter(|_| column.data_type().is_string());
     logical.map_or_else(|| type_name(column.data_type()), |it| it.name().into())
 }
-
-/// As [`column_type_name`], for a statement that makes the same column. An instant is otherwise shown as a TIMESTAMP.
-pub fn declared_type_name(column: &Field) -> String {
-    LogicalType::of(column).map_or_else(|| type_name(column.data_type()), |it| it.name().into())
-}

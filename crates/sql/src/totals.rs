@@ -24,6 +24,7 @@ use datafusion::optimizer::decorrelate::PullUpCorrelatedExpr;
 use itertools::Itertools;
 
 use crate::correlated::refuse;
+use crate::dialect::Kernel;
 
 /// A plan that only filters the one row of an aggregate, and computes from it.
 pub struct Total<'a> {
@@ -111,9 +112,10 @@ impl<'a> Total<'a> {
         let mut selected = Vec::new();
         let value = value.transform_down(|part| {
             let is_null = self.is_null_for_no_rows(&part);
-            // A mean stays in one piece, since its interval is narrower than that of a sum over a count.
-            let stays = is_null && self.conditions.is_empty() && !part.contains_outer();
-            if !stays && part.try_as_col().is_none() {
+            // Nothing that may fail is computed before the join, where it would lose its guard. A mean stays in one piece,
+            // since its interval is narrower than that of a sum over a count.
+            let is_mean = is_null && matches!(Kernel::called_by(&part), Some((Kernel::Mean, _)));
+            if !is_mean && part.try_as_col().is_none() {
                 return Ok(Transformed::no(part));
             }
             let name = format!("#total {}", selected.len());

@@ -29,6 +29,10 @@ SELECT id, (SELECT (100 * COUNT(amount) / COUNT(*))::DECIMAL(5, 1) FROM payments
 SELECT SUM((SELECT (100 * COUNT(amount) / COUNT(*))::DECIMAL(5, 1) FROM payments WHERE order_id = o.id)) FROM orders o WHERE id IN (1, 2, 3);
 SELECT COUNT(*) FROM orders o WHERE id IN (1, 2, 3) AND 50 < (SELECT 100 * COUNT(amount) // COUNT(*) FROM payments WHERE order_id = o.id);
 SELECT id, (SELECT 100 // COUNT(*) FROM payments WHERE order_id = o.id HAVING COUNT(*) > 0) FROM orders o;
+-- Nor apart from its guard.
+SELECT id, (SELECT CASE WHEN SUM(amount) = 10 THEN 0 ELSE 100 // (SUM(amount) - 10) END FROM payments WHERE order_id = o.id) FROM orders o;
+SELECT id, (SELECT COALESCE(MAX(amount), MAX(amount || 'x')::INT) FROM payments WHERE order_id = o.id) FROM orders o;
+SELECT id, (SELECT 100 // (SUM(amount) - 10) FROM payments WHERE order_id = o.id) FROM orders o WHERE id % 4 > 1;
 -- What is sought is NULL, though no column is.
 SELECT COUNT(*) FROM (SELECT COALESCE(status, '') AS status FROM orders) WHERE NULLIF(status, '') NOT IN (SELECT * FROM (VALUES ('void'), ('lost')) closed(state));
 SELECT COUNT(*) FROM (SELECT COALESCE(status, '7') AS status FROM orders) WHERE NOT TRY_CAST(status AS INT) IN (SELECT COUNT(*) FROM payments GROUP BY order_id);
