@@ -15,4 +15,4 @@
 **Who tried to break it.** A second engineer, who did not write it, compared eleven spellings with DuckDB, in casts and beside timestamps, dates and texts. None gave another answer. `24:00` is refused, though DuckDB reads it.
 
 The same tester found that outside UTC, JDBC's `setTimestamp` meets [the refusal of a bare text with an offset](an-offset-was-dropped-beside-a-timestamp.md). It is read
-by [the kind of its column](an-answer-lost-its-types.md). Nor could psycopg pass a list to `= ANY(..)`, which [is mended](a-list-was-taken-for-one-text.md).
+[beside an instant](an-answer-lost-its-types.md). Nor could psycopg pass a list to `= ANY(..)`, which [is mended](a-list-was-taken-for-one-text.md).

@@ -19,6 +19,9 @@ The subquery and the rest have one line in the history, and the rest is planned 
 
 **What is left.** Columns of earlier releases have no mark, and their bytes do not say whether they came with a zone. They stay local times until they are cast. To refuse them would end `SELECT *` in every JDBC tool outside UTC.
 
+At first the offset of JDBC's `setTimestamp` was dropped beside any other timestamp, as PostgreSQL does. A second model tester found that a `DELETE` so took wrong rows of such a column (EC02, EC03).
+That was undone, and there it is refused as before. The same tester found that a `NULLIF` made an instant of a local time (EC04).
+
 **Tests.** `tests/defects/test_result_types.py` and `test_instants.py`.
 
 **Cost.** One more walk of the plan, if the answer has a timestamp. What is around a subquery's bounds is planned once more.

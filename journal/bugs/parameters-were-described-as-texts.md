@@ -17,6 +17,8 @@
 | A query of files failed in `export`, and with `IN $1` (CA36, CA09). | The files are found and loaded in both. |
 | `ballpark.ibis` could create no table (CA31). | Its dialect has PostgreSQL's types. |
 
+A second model tester found that a list with two casts took only one, that `NUMERIC[]` rounded (EC05), and that `t + $1` asked for a timestamp (EC06). The first two are refused, and the last is a text.
+
 **Tests.** `tests/defects/test_result_types.py`, and `test_a_parameter_may_stand_*` in `test_remnants.py`. asyncpg itself is not installed for the tests, which send its messages through libpq.
 
 **Cost.** One more planning, with no optimiser, when a statement with untyped parameters is described, and at each `setTimestamp` of JDBC outside UTC.

@@ -91,6 +91,10 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
         *(f"SELECT wall AS t FROM {table}" for table in tables[:3]),
         "SELECT t AT TIME ZONE 'UTC' AS t FROM declared",
         "SELECT t FROM unzoned",
+        *(
+            f"SELECT {it} AS t FROM declared"
+            for it in ["nvl2(t, wall, wall)", "NULLIF(wall, now())", "to_local_time(t)"]
+        ),
         "SELECT t::TIMESTAMP AS t FROM declared",
         "SELECT t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/London' AS t FROM declared",
         "SELECT CASE WHEN t < now() THEN wall END + (t - t) AS t FROM declared",
@@ -101,20 +105,28 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
     assert dict(zip(wanted, read, strict=True)) == wanted
 
 
-def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_not_beside_a_local_time(cluster):
+def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_is_never_dropped_unasked(cluster):
+    """A column with no mark may be a TIMESTAMPTZ of an earlier release."""
     cluster.sql("CREATE TABLE stops (t TIMESTAMPTZ, wall TIMESTAMP)")
     outcomes = in_tokyo(
         cluster,
-        "INSERT INTO stops VALUES (?, ?)",
-        "UPDATE stops SET t = ?, wall = ? WHERE t = ?",
-        "DELETE FROM stops WHERE t <> ? OR wall <> ?",
-        "SELECT t FROM stops WHERE t = ? AND wall = ?",
-        "SELECT wall FROM (SELECT * FROM stops) s WHERE t BETWEEN ? AND ? AND date_trunc('hour', wall) IN (?, ?)",
+        "INSERT INTO stops VALUES (?, ?::TIMESTAMP)",
+        "UPDATE stops SET t = ?, wall = ?::TIMESTAMP WHERE t = ?",
+        "DELETE FROM stops WHERE t <> ?",
+        "SELECT wall FROM (SELECT * FROM stops) s WHERE t BETWEEN ? AND ? AND date_trunc('hour', t) IN (?, ?)",
         "SELECT t FROM stops WHERE (wall - INTERVAL 9 HOUR) AT TIME ZONE 'UTC' = ?",
+        "DELETE FROM stops WHERE wall <= ?",
     )
-    assert outcomes == ["none"] * 3 + [AT_NOON] * 3
+    assert "has an offset" in outcomes.pop()
+    assert outcomes == ["none"] * 3 + [AT_NOON] * 2
     rows = cluster.sql("SELECT EXTRACT(hour FROM t), EXTRACT(hour FROM wall), COUNT(*) FROM stops GROUP BY ALL")
     assert rows == [[12, 21, 7]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from an earlier release's TIMESTAMPTZ")
+def test_jdbcs_timestamp_needs_no_cast_beside_a_local_time(cluster):
+    cluster.sql("CREATE TABLE walls AS SELECT TIMESTAMP '2026-01-01 21:00:00' AS wall")
+    assert in_tokyo(cluster, "SELECT wall FROM walls WHERE wall = ?") == [AT_NOON]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every session is in UTC")

@@ -225,3 +225,14 @@ def test_a_bound_does_not_take_the_name_of_a_column_in_csv(cluster):
     sql = "SELECT AVG(kg) AS kg, AVG(kg + 1) AS kg_low FROM trips"
     heading = cluster.run("query", sql, "--until", "9%", "--max-step", "0.1", "--format", "csv").stdout.splitlines()[0]
     assert heading == "kg,kg_low_,kg_high_,kg_low,kg_low_low,kg_low_high"
+
+
+@pytest.mark.parametrize("condition", ["kg = ANY($1) AND kg = ANY($1::INT[])", "kg = ANY($1::NUMERIC[])"])
+def test_a_list_is_not_rounded_unasked(db, condition):
+    with pytest.raises(psycopg.Error):
+        psycopg.RawCursor(db).execute(f"SELECT kg FROM shops WHERE {condition}", [[Decimal("3.0001")]])
+
+
+def test_what_is_added_to_a_time_is_not_asked_for_as_one(db):
+    db.pgconn.prepare(b"later", b"SELECT kg FROM shops WHERE seen < seen + $1")
+    assert db.pgconn.describe_prepared(b"later").param_type(0) != psycopg.postgres.types["timestamp"].oid

@@ -106,7 +106,11 @@ pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, Option<String>>
         .iter()
         .filter_map(|(token, _)| number_of(token))
         .for_each(|number| *other_uses.entry(number).or_default() += 1);
-    comparisons.iter().for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
+    // A list is bound once, so a use with another cast is one elsewhere.
+    let casts: HashMap<_, _> =
+        comparisons.iter().map(|(number, _, cast, _)| (*number, cast.clone())).collect();
+    let alike = comparisons.iter().filter(|(number, _, cast, _)| casts[number] == *cast);
+    alike.for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
     let (mut written, mut copied, mut lists) = (String::new(), 0, HashMap::new());
     for (number, test, cast, place) in comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0)
     {

@@ -117,15 +117,19 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
             value => kind(value),
         },
         Expr::ScalarFunction(call) if ["now", "to_timestamp"].contains(&call.name()) => TimeKind::Instant,
-        Expr::ScalarFunction(call) if call.name() == "time_in_zone" => TimeKind::Local,
+        Expr::ScalarFunction(call) if ["time_in_zone", "to_local_time"].contains(&call.name()) => {
+            TimeKind::Local
+        }
         Expr::Case(case) => greatest(
             case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(|it| kind(it)),
         ),
         _ => {
             let operands = match expr {
-                // Their other operands only choose a row.
+                // Their other operands only choose a row or a value.
                 Expr::AggregateFunction(call) => Vec::from_iter(call.params.args.first()),
                 Expr::WindowFunction(call) => Vec::from_iter(call.params.args.first()),
+                Expr::ScalarFunction(call) if call.name() == "nullif" => Vec::from_iter(call.args.first()),
+                Expr::ScalarFunction(call) if call.name() == "nvl2" => call.args.iter().skip(1).collect(),
                 _ => operands_of(expr),
             };
             let data_type = || scope.iter().find_map(|(schema, _)| expr.get_type(schema.as_ref()).ok());

@@ -1,7 +1,7 @@
 //! The types that a statement's parameters take from their places, for drivers that encode a value by its parameter's type.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -65,12 +65,25 @@ pub fn parameter_types(sql: &str, snapshot: &Snapshot) -> Result<HashMap<String,
 
 /// DataFusion has given most parameters the type of what they are compared or combined with. The first place counts.
 fn add_inferred(plan: &LogicalPlan, types: &mut HashMap<String, ParameterType>) -> Result<()> {
+    // What is added to a time, or multiplies a span, has another type than that.
+    let mut computed_with = HashSet::new();
     plan.apply_with_subqueries(|node| {
         let mut note = |expr: &Expr| {
+            if let Expr::BinaryExpr(it) = expr
+                && it.op.is_numerical_operators()
+            {
+                for operand in [&*it.left, &it.right] {
+                    if let Expr::Placeholder(parameter) = operand {
+                        computed_with.insert(parameter.id.clone());
+                    }
+                }
+            }
             if let Expr::Placeholder(parameter) = expr {
                 let is_demanded = matches!(node, LogicalPlan::Limit(_));
                 let count = is_demanded.then_some(DataType::Int64);
                 let inferred = parameter.field.as_ref().map(|it| it.data_type().clone());
+                let inferred =
+                    inferred.filter(|it| it.is_numeric() || !computed_with.contains(&parameter.id));
                 if let Some(data_type) = count.or(inferred).filter(|it| !it.is_null()) {
                     types.entry(parameter.id.clone()).or_insert(ParameterType {
                         data_type,

@@ -15,8 +15,8 @@ pub struct Asked {
 }
 
 impl Asked {
-    /// JDBC may state this type when it sends the statement again. So if the client `sees_instants`, it is asked for a
-    /// timestamp only where an offset is to be dropped.
+    /// JDBC may state this type when it sends the statement again. So if the client `sees_instants`, it is never asked for a
+    /// plain timestamp unless by a cast, since that drops its offset.
     pub fn of(inferred: Option<&ParameterType>, is_list: bool, sees_instants: bool) -> Self {
         let Some(inferred) = inferred else { return Self { oid: Type::TEXT.oid(), own: Type::TEXT.oid() } };
         let own = match &inferred.data_type {
@@ -47,8 +47,8 @@ pub fn has_offset(value: &[u8]) -> bool {
         && str::from_utf8(value).is_ok_and(ballpark_sql::dialect::has_zone)
 }
 
-/// The type of such a parameter. As in PostgreSQL, its offset counts beside an instant and is dropped beside a local time.
+/// The type of such a parameter beside an instant. Any other timestamp may be one too, from a release that did not mark them,
+/// so there the offset is not dropped, and is refused.
 pub fn type_for_offset(inferred: &ParameterType) -> Option<Type> {
-    let kind = inferred.time_kind.filter(|_| inferred.is_beside_timestamp())?;
-    Some(if kind == TimeKind::Local { Type::TIMESTAMP } else { Type::TIMESTAMPTZ })
+    (inferred.is_beside_timestamp() && inferred.time_kind? != TimeKind::Local).then_some(Type::TIMESTAMPTZ)
 }

@@ -35,7 +35,7 @@ pub fn items(array: Option<&[u8]>, oid: u32, is_binary: bool, cast_to: Option<&s
         let mut item = literal(item, oid, is_binary)?;
         if let Some(to) = cast_to {
             item = plain_integer(&item)
-                .map_or(format!("CAST({item} AS {to})"), |it| text::literal(Some(it), cast_to));
+                .map_or(format!("CAST(({item}) AS {to})"), |it| text::literal(Some(it), cast_to));
         }
         items += plain_integer(&item).unwrap_or(&item);
         check_length(&items)

@@ -27,7 +27,7 @@ pub fn check_step(step: &LogicalPlan, adapter: &Adapter) -> Result<()> {
     if let LogicalPlan::Aggregate(groups) = step {
         let order = |call: &Expr| match call.clone().unalias() {
             Expr::AggregateFunction(it) if ["string_agg", "nth_value"].contains(&it.func.name()) => {
-                it.params.order_by
+                it.params.order_by.into_iter().filter(|key| !groups.group_expr.contains(&key.expr)).collect()
             }
             _ => Vec::new(),
         };
