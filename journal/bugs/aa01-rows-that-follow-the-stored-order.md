@@ -16,7 +16,8 @@
 | The same, with all of a partition's cells in one pair | Tried: 77 of 100 held. A cluster lies in one partition, so its variance was a single square. Cells have 16 strata. |
 | **Test each segment, and scatter where it fails** | Chosen for larger tables, of which a first round would otherwise read every page. |
 
-A lookup by a column that names single rows is always scattered, since no segment knows what the other table lists. The verdicts follow the footer, so the
+A lookup by a column that names single rows is always scattered, since no segment knows what the other table lists. So is a test of such a column against over three values:
+a model tester of this fix pasted 10,000 ids into a query of a large table, and 1 of 20 intervals held (IC01). The verdicts follow the footer, so the
 segment's version stays 12. An older file is judged when a column is first read, and the worker notes the result in its `clustering` folder.
 
 **The tests** are in `tests/defects/test_stored_order.py`.

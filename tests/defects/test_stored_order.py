@@ -76,6 +76,7 @@ def test_a_table_so_large_that_it_is_read_by_ranges(up):
         export(cluster, table)
         assert_rebate_covers(cluster, "p.id IS NOT NULL", f"shipments s LEFT JOIN {table} p ON p.id = s.id")
     batch = first_ids(cluster, 10000)
+    assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE id IN {batch[:1000]}) FROM shipments", 20)
     for change in ("UPDATE shipments SET revenue = 400", "DELETE FROM shipments"):
         cluster.both(f"{change} WHERE id IN {batch}")
         assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 30)

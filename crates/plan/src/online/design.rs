@@ -25,6 +25,7 @@ use itertools::Itertools;
 use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
 use super::measures::{Measure, Sums};
+use super::naming::singles_out_rows;
 use super::scope::Scope;
 use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
 
@@ -41,14 +42,12 @@ const MOST_STEPS: i32 = 32;
 const ROWS_PER_KEY_ROW: u64 = 64 << 10;
 const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
 const USUAL_PARTITIONS: u32 = 32;
-const KEY_ROWS: RangeInclusive<u64> = 2..=64;
+pub const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
 /// Too few for a sample of one key to mean much.
 const SMALL_KEY_ROWS: f64 = 256.0;
 /// Up to this size, a table's units are always drawn one by one. A round reads most of its pages anyway.
 const MOST_SCATTERED_ROWS: f64 = (16 << 20) as f64;
-/// A value of more rows than this has so many of them elsewhere that a few side by side make no difference.
-const NAMED_ROWS: f64 = 16.0;
 
 pub struct Design {
     pub limits: Limits,
@@ -70,7 +69,7 @@ struct Traced {
 
 impl Design {
     /// Before any fold has renamed the chain's columns.
-    pub fn of(chain: &Chain, sums: &Sums, scope: &Scope) -> Self {
+    pub fn of(chain: &Chain, sums: &Sums, listed: &[Column], scope: &Scope) -> Self {
         let mut joins = Vec::new();
         trace(chain, chain.driver, &mut joins, scope);
         let traced = joins.iter().fold(1 << chain.driver, |inputs, join| inputs | 1 << join.input);
@@ -90,7 +89,7 @@ impl Design {
             limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
             steps: spans[0].keys().copied().map(of_column).collect(),
             joins,
-            singles_out_rows: singles_out_rows(chain, scope),
+            singles_out_rows: singles_out_rows(chain, listed, scope),
         }
     }
 
@@ -171,24 +170,6 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         span_loads: false,
         are_scattered: facts.table_rows() <= MOST_SCATTERED_ROWS,
     }
-}
-
-/// Whether a lookup's key names single rows or shard keys of the tables that are sampled. The lookup may then list the first
-/// of those in the order in which they are stored, and no segment could tell.
-fn singles_out_rows(chain: &Chain, scope: &Scope) -> bool {
-    let facts = scope.facts(chain.driver);
-    let names_rows = |column: &Column| {
-        let column = Expr::from(column.clone());
-        let Some((_, at)) = scope.stored(&column).filter(|&(input, _)| input == chain.driver) else {
-            return false;
-        };
-        let most = if facts.table.shard_key == Some(at) { *KEY_ROWS.end() as f64 } else { NAMED_ROWS };
-        !scope.type_of(&column).is_temporal() && facts.table_rows() <= most * facts.distinct(at)
-    };
-    chain.links.iter().any(|link| match link.shape {
-        Shape::Aligned => singles_out_rows(&link.right, scope),
-        Shape::Lookup(_) => link.keys.iter().flat_map(|(left, _)| left.column_refs()).any(names_rows),
-    })
 }
 
 /// Semi and anti joins only remove rows, so they make none larger. `root` is the table that `chain` is aligned with.
