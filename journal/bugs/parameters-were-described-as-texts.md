@@ -17,7 +17,9 @@
 | A query of files failed in `export`, and with `IN $1` (CA36, CA09). | The files are found and loaded in both. |
 | `ballpark.ibis` could create no table (CA31). | Its dialect has PostgreSQL's types. |
 
-A second model tester found that a list with two casts took only one, that `NUMERIC[]` rounded (EC05), and that `t + $1` asked for a timestamp (EC06). The first two are refused, and the last is a text.
+A second model tester found that a list with two casts took only one, that `NUMERIC[]` rounded (EC05), that `day - $1` asked for a date (EC06), and that a uint64 was no integer (EC09). The first two are refused, the third is a text, and the last a `HUGEINT`.
+
+**What is left.** That tester had asyncpg. With it, a parameter in arithmetic or in a call needs a cast, since the columns are described with a bare NULL. A list must be of texts.
 
 **Tests.** `tests/defects/test_result_types.py`, and `test_a_parameter_may_stand_*` in `test_remnants.py`. asyncpg itself is not installed for the tests, which send its messages through libpq.
 

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import ballpark
 import ballpark.ibis
 import psycopg
+import pyarrow
 import pytest
 import sqlalchemy
 from adbc_driver_flightsql import dbapi
@@ -89,7 +90,7 @@ def test_sqlalchemy_passes_a_format_and_a_unit(cluster):
         ("kg = $1::BIGINT", "int8", psycopg.types.numeric.Int8(3)),
         ("kg + $1 = 4", "numeric", psycopg.types.numeric.IntNumeric(1)),
         ("seen > $1", "timestamp", datetime.datetime(2026, 7, 1)),
-        ("kg = ANY($1)", "numeric[]", [psycopg.types.numeric.IntNumeric(3)]),
+        ("kg = ANY($1)", "text[]", ["3"]),
     ],
 )
 def test_a_parameter_is_asked_for_in_the_type_of_its_place(db, condition, name, value):
@@ -210,6 +211,8 @@ def test_thousands_of_parameters_may_follow_in(db, kind):
 def test_a_time_of_day_and_a_span_may_be_parameters_over_flight_sql(cluster):
     options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
     with dbapi.connect(cluster.urls[0].replace("http", "grpc"), options, autocommit=True) as db, db.cursor() as cursor:
+        unsigned = pyarrow.record_batch({"n": pyarrow.array([7], pyarrow.uint64())})
+        assert cursor.execute("SELECT $1 // 2", unsigned).fetchall() == [(3,)]
         span = datetime.timedelta(days=-1, microseconds=5)
         later = cursor.execute("SELECT seen + $1 FROM shops WHERE opens = $2", (span, datetime.time(9)))
         assert later.fetchall() == [(datetime.datetime(2026, 7, 1, 16, 5) + span,)]
@@ -233,6 +236,12 @@ def test_a_list_is_not_rounded_unasked(db, condition):
         psycopg.RawCursor(db).execute(f"SELECT kg FROM shops WHERE {condition}", [[Decimal("3.0001")]])
 
 
-def test_what_is_added_to_a_time_is_not_asked_for_as_one(db):
-    db.pgconn.prepare(b"later", b"SELECT kg FROM shops WHERE seen < seen + $1")
-    assert db.pgconn.describe_prepared(b"later").param_type(0) != psycopg.postgres.types["timestamp"].oid
+def test_what_is_taken_from_a_date_is_not_asked_for_as_one(db):
+    db.pgconn.prepare(b"earlier", b"SELECT seen::DATE - $1 FROM shops")
+    assert db.pgconn.describe_prepared(b"earlier").param_type(0) == psycopg.postgres.types["text"].oid
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is described with a bare NULL, and needs a cast")
+def test_a_span_with_no_type_can_be_described(db):
+    db.pgconn.prepare(b"later", b"SELECT seen + $1 FROM shops")
+    assert db.pgconn.describe_prepared(b"later").param_type(0) == psycopg.postgres.types["interval"].oid

@@ -347,7 +347,7 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         DataType::UInt8 | DataType::UInt16 | DataType::UInt32 => {
             return literal(&cast(value, &DataType::Int64)?);
         }
-        DataType::UInt64 => return literal(&cast(value, &DataType::Decimal128(20, 0))?),
+        DataType::UInt64 => Some("HUGEINT".into()),
         DataType::Float16 => return literal(&cast(value, &DataType::Float32)?),
         DataType::Date64 => return literal(&cast(value, &DataType::Date32)?),
         DataType::Time32(_) | DataType::Time64(_) => Some("TIME".into()),

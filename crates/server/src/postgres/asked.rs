@@ -5,7 +5,6 @@ use ballpark_error::Result;
 use ballpark_sql::{ParameterType, TimeKind};
 use pgwire::api::Type;
 
-use super::lists;
 use super::values::{literal, pg_type, read_numeric};
 
 pub struct Asked {
@@ -28,7 +27,8 @@ impl Asked {
         };
         let may_have_fraction = inferred.data_type.is_integer() && !inferred.is_demanded;
         let asked = if may_have_fraction { &Type::NUMERIC } else { &own };
-        Self { oid: if is_list { lists::array_of(asked) } else { asked.oid() }, own: own.oid() }
+        // asyncpg would look any other type of array up in the catalog, by a query that is not answered.
+        Self { oid: if is_list { Type::TEXT_ARRAY.oid() } else { asked.oid() }, own: own.oid() }
     }
 
     /// Of a value in the binary format.

@@ -56,10 +56,6 @@ fn plain_integer(literal: &str) -> Option<&str> {
     (is_whole && digits.parse::<i64>().is_ok()).then_some(digits)
 }
 
-pub fn array_of(item: &Type) -> u32 {
-    ITEM_TYPES.iter().find(|(_, it)| it == item).map_or(Type::TEXT_ARRAY.oid(), |(array, _)| array.oid())
-}
-
 pub fn is_array(oid: u32) -> bool {
     Type::from_oid(oid).is_some_and(|kind| kind.name().starts_with('_'))
 }
