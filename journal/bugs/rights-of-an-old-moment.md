@@ -8,7 +8,7 @@ CA03, CA48, OA02, OA03, W31. Found by model testers of the clients and of the op
 
 **Fix.** A statement on any older snapshot is seen with the newest grants and views. Namesakes are looked for at every request. A view lends by a group only while the tokens file gives its author that group, and a sign-in writes the groups that have lapsed into its user's views. A restored view goes back to the user whom its origin names, which every backup with an origin already has.
 
-Refusing to lend by a provider's groups at all would be sound, and would end every such view at the upgrade. An expiry would do that to a loader on holiday. So **the view of a provider's user who never signs in again still lends**, and so does a restored one whose author has no token in the new cluster. W33 stays too: a session keeps its groups, and a running query outlives a REVOKE.
+Refusing to lend by a provider's groups at all would be sound, and would end every such view at the upgrade. An expiry would do that to a loader on holiday. So **the view of a provider's user who never signs in again still lends**, and so does a restored one whose author has no token in the new cluster. Half of W33 stays too: a session keeps its groups.
 
 **Test.** `tests/defects/test_present_rights.py`.
 

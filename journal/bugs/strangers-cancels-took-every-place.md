@@ -15,3 +15,5 @@
 **Who tried to break it.** A tester who did not write it found an older gap, by which the test had failed now and then. A coordinator passes a cancel on only to those that it has read of, which can take half a second after one first joins.
 That stays, and no fix was tried: `test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_*` is expected to fail. A read of the catalog first, for a key that was issued, should mend it.
 60 cancels through another coordinator, with short and long keys, each ended their statement, and the mended test passed 16 times of 16.
+
+That gap (W57) was mended later in that way, and its test is no longer expected to fail.

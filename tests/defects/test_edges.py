@@ -192,7 +192,7 @@ def test_strangers_cancels_take_no_place_from_one_that_waits_for_a_paused_coordi
         assert b"C57014" in wire.receive(b"E")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False)
+@pytest.mark.apart
 def test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_just_joined(up):
     """It is a race with the other's next look at the catalog, so there are several tries."""
     for _ in range(8):

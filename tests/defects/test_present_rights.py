@@ -294,3 +294,18 @@ def test_PC06_an_export_keeps_the_access_list_of_the_file_that_it_replaces(up, t
     os.setxattr(file, name, struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *it) for it in entries))
     up("--workers 1").run("export", "SELECT 7 AS pay", file)
     assert name in os.listxattr(file) or file.stat().st_mode & 0o077 == 0
+
+
+def test_a_revoke_ends_the_running_queries_of_that_table_and_no_others(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE plain AS SELECT 7 AS id")
+    ada = issue(cluster, "ada", "reader", "hr")
+    cluster.pause("worker-0")
+    closed, spared = (cluster.updates(f"SELECT SUM(id) FROM {table}", token=ada) for table in ("payroll", "plain"))
+    next(closed), next(spared)
+    # It is committed, though it cannot be acknowledged until the worker is back.
+    revoking = cluster.updates("REVOKE SELECT ON payroll FROM hr")
+    next(revoking)
+    assert list(closed)[-1]["error"]["code"] == "forbidden"
+    cluster.resume("worker-0")
+    assert list(spared)[-1]["rows"] == [[7]]

@@ -143,7 +143,13 @@ impl History {
             let mut file =
                 OpenOptions::new().append(true).create(true).mode(0o600).open(self.dir.join(OPEN_FILE))?;
             let before = file.metadata()?.len();
-            file.write_all(lines.as_bytes()).inspect_err(|_| drop(file.set_len(before)))
+            file.write_all(lines.as_bytes()).inspect_err(|_| drop(file.set_len(before)))?;
+            // A sync that fails must not have the rows written twice.
+            _ = file.sync_data();
+            if before == 0 {
+                _ = ballpark_storage::sync_folder(&self.dir);
+            }
+            Ok(())
         };
         append().inspect_err(|_| drop(self.unwritten.lock().splice(..0, entries.iter().cloned())))
     }

@@ -138,17 +138,21 @@ impl Coordinator {
         if let Some((number, _)) = self.queries.connections.find(&key) {
             return self.queries.connections.end(&key, number);
         }
-        let (peers, others, held_until) = (self.peers.clone(), self.others(), Instant::now() + PATIENCE);
+        let (was_issued, held_until) = (self.signed(key.clone()) == key, Instant::now() + PATIENCE);
+        if was_issued {
+            // Its coordinator may have only just joined.
+            _ = timeout(PATIENCE / 4, self.catalog.latest()).await;
+        }
+        let (peers, others) = (self.peers.clone(), self.others());
         if others.is_empty() {
             return;
         }
-        let was_issued = self.signed(key.clone()) == key;
         let passing = tokio::spawn(async move {
             let place = was_issued.then(|| MAY_OUTSTAY.try_acquire().ok()).flatten();
             let asked = others.iter().map(|other| Box::pin(pass_on(&peers, other, &key, held_until)));
             _ = timeout(if place.is_some() { LONGEST_WAIT } else { PATIENCE }, select_ok(asked)).await;
         });
-        _ = timeout(PATIENCE, passing).await;
+        _ = tokio::time::timeout_at(held_until.into(), passing).await;
     }
 }
 

@@ -23,6 +23,7 @@ mod publisher;
 mod reach;
 mod registry;
 mod resume;
+mod revocation;
 mod ripple;
 mod rounds;
 mod route;

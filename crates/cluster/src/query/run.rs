@@ -105,7 +105,11 @@ impl Run {
                 Query::Answered(_) => Ok(None),
                 Query::Reads { reading, analyze } => {
                     let wanted = if analyze { Wanted::Analysis } else { Wanted::Answer };
-                    self.read_within(timeout, has_client, &reading, wanted).await.map(Some)
+                    let revocation = self.revocation();
+                    tokio::select! {
+                        ending = self.read_within(timeout, has_client, &reading, wanted) => ending.map(Some),
+                        refusal = revocation => Err(refusal),
+                    }
                 }
                 Query::Explains(plan) => self
                     .read_within(timeout, has_client, &Reading::Online(plan), Wanted::Plan)
