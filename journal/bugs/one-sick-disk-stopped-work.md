@@ -11,6 +11,8 @@ A load failed beside one worker that reached no other.
 An exact query asks after its workers' disks every 5 s, and after an I/O error or a want of memory, and leaves out the bad ones. If it is the coordinator's, the query fails with
 `disk_failed` or `disk_stuck`, and the client goes elsewhere. `status` and `/readyz` say so. A builder whose parcel was stranded is chosen last. A quota counts as a full disk.
 
+A model tester then found that a disk whose writes hung refused sound reads, and so backups (SC02). Reads go by the deadlines of reads.
+
 **Test.** tests/defects/test_sick_disks.py.
 
 **Cost.** A worker syncs a few bytes at each inventory, and any node at most every 5 s for `status` or long work. A hang is noticed only after 10 to 60 s.

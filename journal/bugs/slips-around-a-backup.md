@@ -9,6 +9,6 @@
 | OB08 | The backup's own `statement_timeout` stopped a `CREATE VIEW`, and the view was taken for a broken one. | Time limits are restored last. A timeout, a cancel or a want of memory fails the restore, which can be run again. |
 | OB11 | A new worker with a running one's name struck out that one's copies. | It is refused while the other answers with its disk. One that is paused or cut off is still replaced, and must be restarted to come back. |
 
-**Tests.** The last three of tests/defects/test_backups.py, and `test_a_new_worker_does_not_put_out_*` in test_replacements.py.
+**Tests.** `test_what_a_failed_backup_*`, `test_no_worker_starts_*` and `test_the_time_limits_*` in tests/defects/test_backups.py, and `test_a_new_worker_does_not_put_out_*` in test_replacements.py.
 
 **Cost.** A worker that replaces a lost one at another address waits until that is known to be silent: under a second.

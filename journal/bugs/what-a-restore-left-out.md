@@ -9,6 +9,9 @@
 **Fix.** A backup has each table's notes. A restore keeps a note of its own until it ends, and the same command then carries on past the tables that it has loaded.
 Without that note it would take a table that had since been changed for one that needs no restoring.
 
+A model tester then found that a second run put back a retention that an admin had changed (SC03), and closed views over its own tables (SC04).
+A retention is set only if a note says that it is still owed, and the table has none. The first closing of views comes before the restore's note, and is not repeated.
+
 **Test.** `test_a_long_load_that_was_interrupted_*` and `test_a_restore_that_was_broken_off_*` in tests/defects/test_backups.py.
 
-**Cost.** Two more changes for each restore.
+**Cost.** Two more changes for each restore, and for each table with a retention.

@@ -187,3 +187,19 @@ def test_the_time_limits_of_a_backup_do_not_bind_its_restore(up, tmp_path):
         may_go_on.set()
         assert command.wait(60) == 0
     assert [value for _, _, value in settings()] == [77]
+
+
+def test_a_resumed_restore_keeps_a_changed_retention_and_the_readers_of_views(up, tmp_path):
+    cluster, other = up(SMALL), up(SMALL)
+    cluster.sql("CREATE TABLE visits WITH (time_column = day) AS SELECT DATE '2026-01-01' AS day")
+    cluster.sql("ALTER TABLE visits SET (retention = '90 days')")
+    cluster.sql("REVOKE SELECT ON visits FROM PUBLIC")
+    cluster.sql("CREATE VIEW shared AS SELECT COUNT(*) AS n FROM visits")
+    cluster.run("backup", folder := tmp_path / "backup")
+    kill_after(b"/visits/load", other, "restore", folder)
+    other.sql("ALTER TABLE visits SET (retention = '900 days')")
+    described = other.sql("DESCRIBE visits")
+
+    other.run("restore", folder)
+    assert other.sql("DESCRIBE visits") == described
+    assert other.sql("SELECT n FROM shared", token=other.tokens["reader"]) == [[1]]

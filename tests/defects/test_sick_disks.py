@@ -248,3 +248,14 @@ def test_a_trusted_catalog_waits_for_a_running_worker_that_is_slow_to_read_its_m
     cluster.mend()
     eventually(lambda: cluster.run("query", "SELECT 1 FROM t LIMIT 1", check=False).returncode == 0)
     cluster.check("SELECT COUNT(*) FROM t")
+
+
+def test_a_backup_is_made_from_disks_that_take_no_writes(faulty):
+    cluster = faulty("--workers 1 --partitions 1")
+    cluster.load("t", ids(0, 1000))
+    every = segments(cluster, "worker-0")
+    cluster.harm("worker-0", "frozen")
+    cluster.harm("coordinator-0", "frozen")
+    eventually(lambda: disk_faults(cluster) == {"worker-0", "coordinator-0"}, 90)
+    cluster.run("backup", cluster.folder / "backup", timeout=60)
+    assert every <= {file.name for file in cluster.folder.glob("backup/segments/*")}

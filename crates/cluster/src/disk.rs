@@ -7,7 +7,7 @@
 //! Libraries use the disk too, with calls that nobody can time. So whenever work takes long, or somebody asks, the node
 //! *probes* its disk: it writes and syncs a few bytes, under the same deadlines.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 /// Opening a segment reads only its footer.
-pub(crate) const OPENS_WITHIN: Duration = Duration::from_secs(10);
+const OPENS_WITHIN: Duration = Duration::from_secs(10);
 /// Making a file may wait for the file system's journal.
 const CREATES_WITHIN: Duration = Duration::from_secs(20);
 /// Enough to write or check the largest segments, several at once, on a slow disk.
@@ -31,12 +31,15 @@ const PROBE_TAKES: Duration = Duration::from_millis(100);
 /// When a call will be overdue, and a number to tell it from others.
 type Deadline = (Instant, u64);
 
+struct Call {
+    only_reads: bool,
+    found_overdue: Option<Instant>,
+}
+
 pub(crate) struct Disk {
     pub node: String,
-    dir: PathBuf,
-    deadlines: Mutex<BTreeSet<Deadline>>,
-    /// The call that was last found overdue, and when that was first seen.
-    suspect: Mutex<Option<(Deadline, Instant)>>,
+    pub dir: PathBuf,
+    deadlines: Mutex<BTreeMap<Deadline, Call>>,
     /// When the last probe began. Locked while one is under way.
     probed: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Of the last probe that ended.
@@ -54,14 +57,18 @@ impl Drop for Timed<'_> {
 
 impl Disk {
     pub fn new(node: &str, dir: &Path) -> Arc<Self> {
-        let (deadlines, suspect, probed, failure) = Default::default();
-        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, suspect, probed, failure })
+        let (deadlines, probed, failure) = Default::default();
+        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, probed, failure })
     }
 
     /// The disk is stuck if what this returns lives for longer.
     pub fn time(&self, within: Duration) -> Timed<'_> {
+        self.begin(within, false)
+    }
+
+    fn begin(&self, within: Duration, only_reads: bool) -> Timed<'_> {
         let timed = Timed(self, (Instant::now() + within, rand::random()));
-        self.deadlines.lock().insert(timed.1);
+        self.deadlines.lock().insert(timed.1, Call { only_reads, found_overdue: None });
         timed
     }
 
@@ -70,7 +77,28 @@ impl Disk {
         call()
     }
 
-    /// For all work that may wait for the disk. The waiting must be done on another thread.
+    pub fn watch_opening<T>(&self, open: impl FnOnce() -> T) -> T {
+        let _timed = self.begin(OPENS_WITHIN, true);
+        open()
+    }
+
+    /// For a short read. A disk that takes no writes, as a frozen file system does not, may still give what it has.
+    pub async fn unless_reads_stick<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let watching = async {
+            for _ in 0..ENDS_WITHIN.as_millis() / LOOK_EVERY.as_millis() {
+                sleep(LOOK_EVERY).await;
+                self.require_none_overdue(|call| call.only_reads)?;
+            }
+            Err(self.stuck())
+        };
+        tokio::select! {
+            biased;
+            outcome = read => outcome,
+            stuck = watching => stuck,
+        }
+    }
+
+    /// For all other work that may wait for the disk. The waiting must be done on another thread.
     pub async fn unless_stuck<T>(self: &Arc<Self>, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.require_unstuck()?;
         let watching = async {
@@ -120,17 +148,21 @@ impl Disk {
         Ok(self.watch(ENDS_WITHIN, move || file.write_all(b"probe").and_then(|()| file.sync_all()))?)
     }
 
-    /// It takes two looks, since every call is overdue for a moment when the whole process has been paused.
     fn require_unstuck(&self) -> Result<()> {
-        let now = Instant::now();
-        let Some(overdue) = self.deadlines.lock().first().copied().filter(|(due, _)| *due < now) else {
-            return Ok(());
-        };
-        let mut suspect = self.suspect.lock();
-        suspect.take_if(|(call, _)| *call != overdue);
-        if suspect.get_or_insert((overdue, now)).1.elapsed() < LOOK_EVERY {
-            return Ok(());
+        self.require_none_overdue(|_| true)
+    }
+
+    /// It takes two looks, since every call is overdue for a moment when the whole process has been paused.
+    fn require_none_overdue(&self, counts: fn(&Call) -> bool) -> Result<()> {
+        let (now, mut deadlines) = (Instant::now(), self.deadlines.lock());
+        let overdue = deadlines.range_mut(..(now, 0)).map(|(_, call)| call).find(|call| counts(call));
+        match overdue.is_some_and(|call| call.found_overdue.get_or_insert(now).elapsed() >= LOOK_EVERY) {
+            true => Err(self.stuck()),
+            false => Ok(()),
         }
-        Err(Error::transient(DISK_STUCK, format!("the disk of {} does not answer", self.node)))
+    }
+
+    fn stuck(&self) -> Error {
+        Error::transient(DISK_STUCK, format!("the disk of {} does not answer", self.node))
     }
 }

@@ -16,6 +16,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ballpark_catalog::Table;
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
@@ -26,7 +27,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Coordinator;
-use crate::copies::with;
+use crate::copies::{Located, with};
 
 /// So many workers are asked about, whatever the cluster's size.
 const SAMPLE: usize = 16;
@@ -103,6 +104,27 @@ impl Coordinator {
     /// By a survey that has only just ended.
     pub(crate) fn is_isolated(&self) -> bool {
         self.reachability.found_isolated.lock().is_some_and(|then| then.elapsed() < 2 * REPLY_WITHIN)
+    }
+
+    /// For a reader that cannot be told to move once it has begun.
+    pub async fn require_not_cut_off_from(&self, table: &Table) -> Result<()> {
+        if self.others().is_empty() {
+            return Ok(());
+        }
+        let snapshot = self.catalog.known();
+        let sets =
+            table.segments.by_holders().map(|alike| Located::of(&alike[0], &snapshot).holders).collect_vec();
+        let holders = sets.iter().flatten().unique().cloned().collect_vec();
+        let answering = self.answering(&holders).await;
+        if sets.iter().all(|holders| holders.iter().any(|holder| answering.contains(holder))) {
+            return Ok(());
+        }
+        // By then those that do not answer are known as silent.
+        sleep(REPLY_WITHIN).await;
+        match self.verdict().await {
+            Verdict::Stay => Ok(()),
+            _ => Err(self.cut_off("ask another")),
+        }
     }
 
     pub(crate) async fn verdict(&self) -> Verdict {

@@ -60,8 +60,7 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     let store = Arc::new(Store::open(dir)?);
     let mut sound = HashSet::new();
     let (backup, ids) = loop {
-        let backup: Backup =
-            serde_json::from_slice(&download(client, &["backup"]).await?).map_err(Error::bug)?;
+        let backup = list(client).await?;
         let is_empty =
             backup.views.is_empty() && backup.tables.iter().all(|it| it.definition.name == QUERY_HISTORY);
         if is_empty && client.embedded.is_some() {
@@ -190,6 +189,10 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
     spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
 }
 
+async fn list(client: &Client) -> Result<Backup> {
+    serde_json::from_slice(&download(client, &["backup"]).await?).map_err(Error::bug)
+}
+
 /// Waits for a coordinator for as long as it is alive.
 async fn download(client: &Client, path: &[&str]) -> Result<Bytes> {
     let mut failures = 0;
@@ -292,18 +295,21 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         }
     }
     closed.retain(|name, _| names.is_empty() || names.contains(name));
-    if !closed.is_empty() {
+    if !closed.is_empty() && !is_resumed {
         client.put(&["access", "readers"], &closed).await?;
     }
-    progress.note(client).await?;
-    let mut held = BTreeSet::new();
-    if names.is_empty() && !views.is_empty() {
+    // On a second run, the tables of the first would be taken for the cluster's own.
+    if names.is_empty() && !views.is_empty() && !is_resumed {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
         let asking = ViewsToRestore { views: views.clone(), unread: unread.collect(), restored: None };
         warn_closed(
             close_views(client, asking).await?,
             "it reads something of this cluster's own that is closed",
         );
+    }
+    progress.note(client).await?;
+    let mut held = BTreeSet::new();
+    if names.is_empty() && !views.is_empty() {
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
     }
     for table in &tables {
@@ -313,23 +319,36 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
                 "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
             )
         };
-        let is_in = are_in.contains(&definition.name);
-        if !is_in && may_have_own(&definition.name) && client.schema(QUERY_HISTORY).await?.is_some() {
+        // The retention is a change of its own, which is owed for as long as this is noted.
+        let owed = Unfinished::of((&progress.key, &definition.name), None);
+        if are_in.contains(&definition.name) {
+            println!("An earlier run has restored {}.", super::printable_lines(&definition.name));
+            if owed.is_noted(client).await? {
+                if !has_retention(client, &definition.name).await? {
+                    restore_retention(client, table).await?;
+                }
+                owed.end(client).await?;
+            }
+            continue;
+        }
+        if may_have_own(&definition.name) && client.schema(QUERY_HISTORY).await?.is_some() {
             pass_over();
             continue;
         }
-        let rows = match if is_in { Ok(table.rows) } else { restore_rows(client, dir, table).await } {
-            Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => {
-                pass_over();
-                continue;
+        let owed = table.retention.is_some().then_some(owed);
+        if let Some(owed) = &owed {
+            owed.note(client).await?;
+        }
+        match restore_rows(client, dir, table).await {
+            Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => pass_over(),
+            rows => {
+                let rows = thousands(rows.map_err(|error| error.during(&definition.name))?);
+                println!("Restored {rows} rows into {}.", super::printable_lines(&definition.name));
+                restore_retention(client, table).await?;
             }
-            rows => rows.map_err(|error| error.during(&definition.name))?,
-        };
-        println!("Restored {} rows into {}.", thousands(rows), super::printable_lines(&definition.name));
-        if let Some(retention) = table.retention.as_deref().map(ballpark_plan::with_units) {
-            client
-                .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&definition.name)))
-                .await?;
+        }
+        if let Some(owed) = owed {
+            owed.end(client).await?;
         }
     }
     if !names.is_empty() {
@@ -428,6 +447,17 @@ async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -
     let load = Load { table: table.into(), staging: Some(key.into()), ..Load::default() };
     let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
     client.load(&load, no_rows).await.map(drop)
+}
+
+async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
+    let Some(retention) = table.retention.as_deref().map(ballpark_plan::with_units) else { return Ok(()) };
+    client
+        .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&table.definition.name)))
+        .await
+}
+
+async fn has_retention(client: &Client, name: &str) -> Result<bool> {
+    Ok(list(client).await?.tables.iter().any(|it| it.definition.name == name && it.retention.is_some()))
 }
 
 /// Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.

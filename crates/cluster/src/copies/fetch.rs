@@ -4,7 +4,6 @@
 //! first. A holder that stalls half way costs one hedging delay, and nothing that was read is read again.
 
 use std::io::Write;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +19,7 @@ use tokio::time::timeout;
 
 use super::{Located, blocking, with};
 use crate::WorkerNode;
+use crate::disk::Disk;
 
 const PIECE_BYTES: usize = 2 << 20;
 /// A file is large if it takes more than one part in so many of the memory.
@@ -52,7 +52,7 @@ impl Request for ReadPiece {
 
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router.call(with(node, |node, request| async move {
-        node.disk.unless_stuck(read_piece(node.clone(), request)).await
+        node.disk.unless_reads_stick(read_piece(node.clone(), request)).await
     }))
 }
 
@@ -88,9 +88,9 @@ pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> 
     download_from(peers, located.id, ranked(peers, located), Duration::ZERO, None).await
 }
 
-/// The same for a node that may have less memory than a few segments take. A large file lies in `dir`, with no name.
-pub(crate) async fn download_through(dir: &Path, peers: &Peers, located: &Located) -> Result<Bytes> {
-    download_from(peers, located.id, ranked(peers, located), Duration::ZERO, Some(dir)).await
+/// The same for a node that may have less memory than a few segments take. A large file lies on its disk, with no name.
+pub(crate) async fn download_through(disk: &Arc<Disk>, peers: &Peers, located: &Located) -> Result<Bytes> {
+    download_from(peers, located.id, ranked(peers, located), Duration::ZERO, Some(disk)).await
 }
 
 /// Each holder has `patience` for a copy that is on its way to it.
@@ -99,7 +99,7 @@ pub(super) async fn download_from(
     id: SegmentId,
     mut holders: Vec<&str>,
     patience: Duration,
-    spill: Option<&Path>,
+    spill: Option<&Arc<Disk>>,
 ) -> Result<Bytes> {
     // Nothing says which holder sent the bad piece, so the second attempt has each one check its own copy.
     match attempt(peers, id, &mut holders, false, patience, spill).await {
@@ -116,23 +116,24 @@ async fn attempt(
     holders: &mut [&str],
     distrust: bool,
     patience: Duration,
-    spill: Option<&Path>,
+    spill: Option<&Arc<Disk>>,
 ) -> Result<Bytes> {
     let (mut held, mut file, mut offset) = (BytesMut::new(), None, 0);
     loop {
         let request = ReadPiece { id, offset, distrust, patience };
         let piece = first_reply(peers, holders, &request, patience.max(HEDGE_AFTER)).await;
         let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
-        if let Some(dir) =
+        if let Some(disk) =
             spill.filter(|_| offset == 0 && piece.of > ballpark_memory::total() / SHARE_OF_MEMORY)
         {
-            let dir = dir.to_owned();
-            file = Some(Arc::new(blocking(move || Ok(tempfile::tempfile_in(dir)?)).await?));
+            let dir = disk.dir.clone();
+            let made = disk.unless_stuck(blocking(move || Ok(tempfile::tempfile_in(dir)?))).await?;
+            file = Some(Arc::new(made));
         }
         offset += piece.bytes.len();
         let is_last = piece.bytes.is_empty() || offset >= piece.of;
-        if let Some(file) = file.clone() {
-            blocking(move || Ok((&*file).write_all(&piece.bytes)?)).await?;
+        if let Some((file, disk)) = file.clone().zip(spill) {
+            disk.unless_stuck(blocking(move || Ok((&*file).write_all(&piece.bytes)?))).await?;
         } else {
             held.reserve(piece.of.saturating_sub(held.len()));
             held.extend_from_slice(&piece.bytes);

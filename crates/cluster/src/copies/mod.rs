@@ -210,7 +210,7 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         .call(with(node, |node, Find(ids)| async move {
             let finding =
                 node.on_disk(|node| Ok(ids.into_iter().filter(|&id| node.store.keeps(id)).collect()));
-            node.disk.unless_stuck(finding).await
+            node.disk.unless_reads_stick(finding).await
         }))
 }
 

@@ -16,7 +16,6 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
 use crate::WorkerNode;
-use crate::disk::OPENS_WITHIN;
 
 /// About 90 GB a day.
 const CALM_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -99,7 +98,7 @@ impl WorkerNode {
     }
 
     fn open_kept(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        self.disk.watch(OPENS_WITHIN, || self.store.get(id))
+        self.disk.watch_opening(|| self.store.get(id))
     }
 
     /// A copy that cannot be read does not count, whatever the error.

@@ -185,7 +185,7 @@ impl Coordinator {
     pub async fn file_of(&self, stored: &Arc<Stored>) -> Result<Bytes> {
         let fetch = async |latest: &Snapshot| {
             let located = Located::of(&self.whereabouts.of(stored, latest), latest);
-            self.disk.unless_stuck(download_through(&self.dir, &self.peers, &located)).await
+            download_through(&self.disk, &self.peers, &located).await
         };
         let (fetched, latest) = (fetch(&self.catalog.known()).await, self.catalog.known());
         if fetched.is_ok() || latest.segment(stored.info.id).is_some() {

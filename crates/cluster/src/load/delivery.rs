@@ -40,6 +40,8 @@ const PARCELS_AT_ONCE: usize = 32;
 /// Together, how long a step waits for machines to come back.
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+/// However long each takes.
+const FEWEST_ATTEMPTS: u32 = 3;
 /// The errors that so short a wait does not help.
 const FULL: [&str; 2] = ["disk_full", "catalog_full"];
 
@@ -488,8 +490,15 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     /// Repeats a step for as long as waiting may help.
     pub async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
-        for _ in 1..ATTEMPTS {
-            match attempt().await {
+        let mut first_failure = None;
+        for attempts in 1..ATTEMPTS {
+            let outcome = attempt().await;
+            let now = self.fleet.now();
+            // Where packets are dropped, each attempt takes seconds for each worker.
+            let is_late = now - *first_failure.get_or_insert(now) > BETWEEN_ATTEMPTS * ATTEMPTS
+                && attempts >= FEWEST_ATTEMPTS;
+            match outcome {
+                Err(error) if is_late && error.code == "too_few_copies" => return Err(error),
                 Err(error) if self.gives_up_at(&error) => return Err(error),
                 Err(error) if error.is_transient() && !FULL.contains(&error.code.as_str()) => {
                     tracing::debug!(table = self.table.name, %error, "trying again");

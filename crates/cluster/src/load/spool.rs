@@ -270,6 +270,6 @@ pub(super) fn routes(router: Router, spools: &Arc<Spools>, disk: &Arc<Disk>) -> 
         let (spools, disk) = &*both;
         let spool = spools.0.lock().get(&request.spool).cloned();
         let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
-        disk.unless_stuck(blocking(move || spool.read(request))).await
+        disk.unless_reads_stick(blocking(move || spool.read(request))).await
     }))
 }

@@ -1,0 +1,31 @@
+"""A coordinator that has lost some of the workers, while another reaches them all."""
+
+import socket
+
+from harness import Refused, eventually
+from test_liveness import cut  # noqa: F401
+
+
+def test_an_export_is_sent_to_the_coordinator_that_reaches_every_copy(cut, up):  # noqa: F811
+    cluster = up("--workers 4 --copies 2 --coordinators 2 --partitions 32")
+    cluster.load("t", "SELECT i AS id, i % 100 AS kind FROM range(300000) r(i)", "--shard-key id")
+    cut(cluster, ["coordinator-0"], ["worker-2", "worker-3"])
+
+    def is_sent_away():
+        try:
+            cluster.http("POST", "/v1/export", {"table": "t"}).close()
+        except Refused as refusal:
+            return "cut_off" in refusal.body
+        except OSError:
+            pass
+        return False
+
+    eventually(is_sent_away, seconds=30)
+
+
+def test_a_load_soon_fails_on_a_coordinator_that_no_worker_can_call(up):
+    """It advertises an address at which connections are taken, and never answered."""
+    with socket.create_server(("127.0.0.1", 0), backlog=1000) as deaf:
+        cluster = up(f"--workers 2 --coordinator-flag=--advertise=127.0.0.1:{deaf.getsockname()[1]}")
+        cluster.sql("CREATE TABLE t (a INTEGER)")
+        assert cluster.last("INSERT INTO t VALUES (1)", seconds=90)["error"]["code"] == "too_few_copies"
