@@ -1,4 +1,4 @@
-"""A full disk under the embedded catalog alone."""
+"""A full disk under the embedded catalog."""
 
 import contextlib
 import os
@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from harness import BINARY, Cluster, Refused
 
 
@@ -36,9 +37,30 @@ def load_until_refused(folder):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
 
 
-def test_loads_leave_the_room_that_a_restart_and_a_drop_need(tmp_path):
+def run_out_of_inodes(folder):
+    disk = Path(folder) / "cluster"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m,nr_inodes=400", "small", disk], check=True)
+    cluster = Cluster(folder, "--workers 1 --partitions 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+    with contextlib.suppress(OSError):
+        for n in range(400):
+            (disk / f"filler-{n}").touch()
+    cluster.sql("DROP TABLE t")
+
+
+def alone(scene, tmp_path):
     """In namespaces of its own: for the disk, and so that no process is left whatever happens."""
-    script = f"from test_full_catalog import *; load_until_refused({str(tmp_path)!r})"
-    alone = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
+    script = f"from test_full_catalog import *; {scene.__name__}({str(tmp_path)!r})"
+    unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
     variables = {**os.environ, "BALLPARK_BINARY": BINARY, "PYTHONPATH": os.pathsep.join(sys.path)}
-    subprocess.run([*alone, sys.executable, "-c", script], env=variables, timeout=240, check=True)
+    subprocess.run([*unshare, sys.executable, "-c", script], env=variables, timeout=240, check=True)
+
+
+def test_loads_leave_the_room_that_a_restart_and_a_drop_need(tmp_path):
+    alone(load_until_refused, tmp_path)
+
+
+@pytest.mark.xfail(strict=False, reason="no inodes are set aside, though a file that is open just then may free one")
+def test_a_disk_that_is_out_of_inodes_can_be_freed_by_a_drop(tmp_path):
+    alone(run_out_of_inodes, tmp_path)

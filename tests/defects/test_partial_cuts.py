@@ -2,6 +2,7 @@
 
 import socket
 
+import pytest
 from harness import Refused, eventually
 from test_liveness import cut  # noqa: F401
 
@@ -29,3 +30,12 @@ def test_a_load_soon_fails_on_a_coordinator_that_no_worker_can_call(up):
         cluster = up(f"--workers 2 --coordinator-flag=--advertise=127.0.0.1:{deaf.getsockname()[1]}")
         cluster.sql("CREATE TABLE t (a INTEGER)")
         assert cluster.last("INSERT INTO t VALUES (1)", seconds=90)["error"]["code"] == "too_few_copies"
+
+
+@pytest.mark.xfail(strict=False, reason="a leader gives way only if it has lost most workers, or while it restarts")
+def test_upkeep_moves_to_the_coordinator_that_reaches_every_copy(cut, up):  # noqa: F811
+    cluster = up("--workers 4 --copies 2 --coordinators 2 --partitions 32")
+    cluster.load("t", "SELECT i AS id, i % 100 AS kind FROM range(300000) r(i)", "--shard-key id")
+    cut(cluster, ["coordinator-0"], ["worker-2", "worker-3"])
+    cluster.sql("CREATE PROJECTION p WITH (shard_key = kind) AS SELECT id, kind FROM t", url=cluster.urls[1])
+    eventually(lambda: cluster.sql("SHOW PROJECTIONS", url=cluster.urls[1])[0][1] == "current", 20)
