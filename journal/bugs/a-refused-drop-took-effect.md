@@ -11,3 +11,4 @@
 **Test.** `test_a_request_that_is_refused_*` and `test_a_definition_that_waits_*` in tests/defects/test_transactions.py.
 
 **Cost.** One that fails after that time says so in its last line, and not in the HTTP status.
+Six older tests, in `test_catalog.py` and `test_quorums.py`, ask for the same error there.

@@ -141,6 +141,12 @@ class Cluster:
         assert update["state"] == "exact", update
         return update["rows"]
 
+    def failure(self, sql, **options):
+        """The error in the last line of a statement that has begun."""
+        update = self.last(sql, **options)
+        assert update["state"] == "failed", update
+        return update["error"]
+
     def both(self, statement):
         self.sql(statement)
         self.duckdb.execute(statement)

@@ -122,8 +122,7 @@ def test_D12_a_repeated_drop_is_not_acknowledged_before_it_is_safe(up):
     for name in WORKERS[1:]:
         cluster.kill(name)
     for _ in range(2):
-        with pytest.raises(Refused, match="outcome_unknown"):
-            cluster.sql("DROP TABLE IF EXISTS t")
+        assert cluster.failure("DROP TABLE IF EXISTS t")["code"] == "outcome_unknown"
     with pytest.raises(Refused, match="outcome_unknown"):
         cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"})
     cluster.start("worker-1")
@@ -140,8 +139,7 @@ def test_D12_no_statement_that_finds_nothing_to_do_acknowledges_what_is_not_safe
     cluster.sql("CREATE VIEW v AS SELECT * FROM t")
     for name in WORKERS[1:]:
         cluster.kill(name)
-    with pytest.raises(Refused, match="outcome_unknown"):
-        cluster.sql("CREATE TABLE u (id BIGINT)")
+    assert cluster.failure("CREATE TABLE u (id BIGINT)")["code"] == "outcome_unknown"
     for _ in range(2):
         assert cluster.last(statement).get("error", {}).get("code") == "outcome_unknown"
     cluster.start("worker-1")
@@ -208,8 +206,7 @@ def test_D13_a_sleeper_does_not_lay_new_entries_over_those_that_the_catalog_has_
     for name in WORKERS:
         cluster.kill(name)
     for table in range(6):
-        with pytest.raises(Refused, match="outcome_unknown"):
-            cluster.sql(f"CREATE TABLE unsafe_{table} (id BIGINT)", url=cluster.urls[1])
+        assert cluster.failure(f"CREATE TABLE unsafe_{table} (id BIGINT)", url=cluster.urls[1])["code"] == "outcome_unknown"
     cluster.pause("coordinator-1")
     cluster.kill("coordinator-0")
     put_back()
@@ -264,8 +261,7 @@ def test_D15_a_catalog_that_was_only_mislaid_gives_up_what_it_never_acknowledged
     cluster.load("t", ids(0, 1000))
     for name in WORKERS:
         cluster.kill(name)
-    with pytest.raises(Refused, match="outcome_unknown"):
-        cluster.sql("CREATE TABLE unsafe (id BIGINT)")
+    assert cluster.failure("CREATE TABLE unsafe (id BIGINT)")["code"] == "outcome_unknown"
     cluster.kill("coordinator-0")
     (cluster.dir / "catalog").rename(cluster.folder / "mislaid")
     cluster.manage("up")
@@ -591,8 +587,8 @@ def test_a_worker_cannot_change_the_catalog_by_way_of_its_mirror(up):
     cluster.load("t", ids(0, 1000))
     for name in WORKERS:
         cluster.kill(name)
-    with thief(cluster, "--trust-catalog") as asking, pytest.raises(Refused, match="outcome_unknown"):
-        cluster.sql("DROP TABLE t", **asking)
+    with thief(cluster, "--trust-catalog") as asking:
+        assert cluster.failure("DROP TABLE t", **asking)["code"] == "outcome_unknown"
     shutil.copytree(cluster.folder / "stolen/data/catalog", mirror(cluster, "worker-0"), dirs_exist_ok=True)
     cluster.start("worker-0")
     assert [table["name"] for table in status(cluster)["tables"]] == ["t"]

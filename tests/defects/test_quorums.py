@@ -85,8 +85,8 @@ def test_T01_a_replica_set_that_has_lost_its_quorum_is_mended_by_retiring_the_de
     dead = seven_replicas(cluster)[:4]
     for name in dead:
         cluster.kill(name)
-    with pytest.raises(Refused, match=f"outcome_unknown.*without {', '.join(dead)}"):
-        cluster.sql("CREATE TABLE u (id BIGINT)")
+    error = cluster.failure("CREATE TABLE u (id BIGINT)")
+    assert error["code"] == "outcome_unknown" and f"without {', '.join(dead)}" in error["message"]
     for name in dead:
         cluster.run("retire", name, check=name == dead[-1])
     seven_replicas(cluster, without=dead)
