@@ -20,6 +20,9 @@ A lookup by a column that names single rows is always scattered, since no segmen
 a model tester of this fix pasted 10,000 ids into a query of a large table, and 1 of 20 intervals held (IC01). The verdicts follow the footer, so the
 segment's version stays 12. An older file is judged when a column is first read, and the worker notes the result in its `clustering` folder.
 
+The same tester found two more routes. A lookup may go by an aligned partner's column, or by a twin of the shard key, which are followed too (IC03). And a backfill of a large table with no key
+lay in one partition, whose one pair gave all the variance, and covered 77% (IC02). The first 16 pairs of such a table are each cut into 16 strata, which costs more sums for each group.
+
 **The tests** are in `tests/defects/test_stored_order.py`.
 
 **The cost**, in milliseconds of processor time, on 3 million rows with a lightly optimised build and a busy machine (means of three runs):

@@ -9,6 +9,8 @@
 | AA03 | Shares that `max_rows` cut covered 69% | The size was guessed from the first total among the columns | The rows' own sizes are the criterion. |
 | AA04 | Means of the largest groups covered 57% to 82% | Size was taken to flatter no mean | A mean gets the share of the widening that its correlation with the size says. A percentile gets all of it. |
 
+A model tester of this fix found that a pivot, and a `LIMIT` in the order of keys, pick by keys too (IC04). A group that the sample has not met may still be missing beside others, as the notice says.
+
 To widen every leading row whether or not it is cut was dropped: it would cost programs that read them all.
 
 **The tests** are in `tests/defects/test_picked_rows.py`.

@@ -137,3 +137,22 @@ def test_the_rows_that_a_notebook_draws_cover(up, total):
             drawn = update._repr_html_().count("<tr>") - 1
             held += [holds(vars(cell), truths[lane]) for lane, cell in update.rows[:drawn]]
     assert_held(held)
+
+
+@pytest.mark.parametrize(
+    "wrapper",
+    [
+        "SELECT MAX(price_low) FILTER (WHERE lane = 100), MAX(price_high) FILTER (WHERE lane = 100) FROM {}",
+        "SELECT price_low, price_high FROM {} ORDER BY lane DESC LIMIT 1",
+    ],
+    ids=["pivot", "last_key"],
+)
+def test_a_small_group_that_a_wrapper_picks_by_its_key(up, wrapper):
+    cluster = up(SMALL)
+    lane = "CASE WHEN i % 2000 = 0 THEN 100 ELSE i % 30 END::INT"
+    cluster.load("quotes", f"SELECT {lane} AS lane, 1000 * {uniform(1)} AS price {ROWS}")
+    sql = wrapper.format("(SELECT lane, AVG(price) AS price FROM quotes GROUP BY lane) AS dataset")
+    with connect(cluster, options="-c ballpark.until=5%") as connection:
+        for _ in range(5):
+            [(low, high)] = connection.execute(sql).fetchall()
+            assert high - low <= 0.051 * (high + low)

@@ -87,3 +87,25 @@ def test_a_backfill_of_the_ids_of_a_limit(up):
     load_shipments(cluster, 2_000_000)
     cluster.both(f"UPDATE shipments SET revenue = 400 WHERE id IN {first_ids(cluster, 10000)}")
     assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 100)
+
+
+def test_a_backfill_of_a_large_table_with_no_key(up):
+    cluster = up(SMALL)
+    cluster.load("shipments", "SELECT i::INT AS id, 0::INT AS flag FROM range(17000000) AS rows(i)")
+    cluster.sql(f"UPDATE shipments SET flag = 1 WHERE id IN {first_ids(cluster, 10000)}")
+    assert_stated(cluster, "SELECT COUNT(*) FILTER (WHERE flag = 1) FROM shipments", 200, "SELECT 10000")
+
+
+def test_a_lookup_after_an_aligned_join(up):
+    cluster = up(SMALL)
+    cluster.load(
+        "events",
+        "SELECT (i // 20)::INT AS ship, (5000000 + i // 20)::INT AS invoice FROM range(17000000) AS rows(i)",
+        "--shard-key ship",
+    )
+    cluster.load("ships", "SELECT i::INT AS ship FROM range(850000) AS rows(i)", "--shard-key ship")
+    cluster.sql("CREATE TABLE audited AS SELECT DISTINCT invoice, ship FROM (SELECT * FROM events LIMIT 100000)")
+    export(cluster, "audited")
+    for on in ("a.ship = s.ship", "a.invoice = e.invoice"):
+        sql = f"SELECT COUNT(a.invoice) FROM events e JOIN ships s ON s.ship = e.ship LEFT JOIN audited a ON {on}"
+        assert_stated(cluster, sql, 20)

@@ -11,8 +11,8 @@ use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Picking {
     pub in_view: InView,
-    /// Whether it leaves out rows whatever their estimates, so that the largest may be among them.
-    pub is_by_keys: bool,
+    /// With more rows than this, it leaves some out by their keys.
+    by_keys_beyond: Option<usize>,
 }
 
 /// Follows a plan from its scan upward. Columns go by their bare names, so one that only shares a name with an estimate
@@ -27,6 +27,11 @@ struct Trace {
 }
 
 impl Picking {
+    /// Whether, of so many rows, it leaves some out whatever their estimates. The largest may be among those.
+    pub fn is_by_keys(&self, rows: usize) -> bool {
+        self.by_keys_beyond.is_some_and(|most| rows > most)
+    }
+
     /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound.
     pub fn of(plan: &LogicalPlan, columns: impl Iterator<Item = (String, bool)>) -> Result<Self> {
         let (keys, estimates): (Vec<_>, Vec<_>) = columns.partition(|&(_, is_key)| is_key);
@@ -52,8 +57,9 @@ impl Trace {
             LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::Projection(projection) => self.name(&projection.expr, 0, step),
             LogicalPlan::Filter(filter) => {
-                let is_key = |name: &String| self.keys.iter().any(|names| names.contains(name));
-                self.picking.is_by_keys |= filter.predicate.column_refs().iter().any(|it| is_key(&it.name));
+                if self.reads_key(&filter.predicate) {
+                    self.picks_by_keys_beyond(0);
+                }
                 if self.is_estimated(&filter.predicate) {
                     self.picks_beyond(0);
                 }
@@ -63,6 +69,10 @@ impl Trace {
                 // The greatest of several rows is a pick too.
                 if !self.keys.iter().all(|names| grouped.iter().any(|it| names.contains(&it.name))) {
                     self.picks_beyond(1);
+                }
+                // As a pivot does.
+                if aggregate.aggr_expr.iter().any(|it| self.reads_key(it) && self.is_estimated(it)) {
+                    self.picks_by_keys_beyond(0);
                 }
                 self.name(&aggregate.group_expr, 0, step);
                 self.name(
@@ -111,8 +121,20 @@ impl Trace {
         }
     }
 
+    /// A column that is no estimate is a key, or was computed from some.
+    fn reads_key(&self, expr: &Expr) -> bool {
+        let is_key = |name: &String| self.keys.iter().any(|names| names.contains(name));
+        expr.column_refs().iter().any(|it| is_key(&it.name) || !self.estimates.contains(&it.name))
+    }
+
+    fn picks_by_keys_beyond(&mut self, rows: usize) {
+        self.picking.by_keys_beyond = Some(rows.min(self.picking.by_keys_beyond.unwrap_or(usize::MAX)));
+    }
+
     fn keeps_first(&mut self, rows: usize) {
-        if !self.is_in_order_of_keys {
+        if self.is_in_order_of_keys {
+            self.picks_by_keys_beyond(rows);
+        } else {
             self.picks_beyond(rows);
         }
     }

@@ -136,7 +136,7 @@ impl Gateway {
         earshot: Earshot,
         audit: &mut Audit,
     ) -> Result<Whole> {
-        let largest = if picking.is_by_keys { Largest::ALL } else { precision.largest };
+        let largest = if picking.is_by_keys(1) { Largest::ALL } else { precision.largest };
         let precision = Precision { bounds: true, largest, ..precision };
         let (began, mut asked) = (Instant::now(), precision);
         let (wrapper, is_history_whole) = (Arc::new(wrapper), self.gather_history_for(sql, caller).await);
@@ -159,10 +159,11 @@ impl Gateway {
                 .await?;
             // Of no rows, an aggregate makes NULLs. The groups that it wants may be ones that the sample has not met.
             let has_nothing = rows.columns().iter().any(|column| column.null_count() == column.len());
-            if !(picking.is_by_keys && has_nothing && last.state == State::Stopped) {
-                break (last, plan, rows);
+            match last.state == State::Stopped && picking.is_by_keys(last.answer.groups) {
+                true if last.answer.groups > asked.largest.count() => asked.largest = Largest::ALL,
+                true if has_nothing => asked.until = None,
+                _ => break (last, plan, rows),
             }
-            asked.until = None;
         };
         if !is_history_whole {
             last.notice = Some(HISTORY_IS_BEHIND.into());

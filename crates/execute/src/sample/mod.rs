@@ -167,12 +167,17 @@ impl Sample {
         let places = [2 * pair, 2 * pair + 1];
         let home = places.map(|place| self.positions_at(place));
         let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
+        // One partition may hold all of a group's variance, which must not rest on its first few pairs alone.
+        let parts =
+            if self.strata.is_shuffled && is_labelled && pair < Draw::STRATA { Draw::STRATA } else { 1 };
         for share in shares {
             let mut pieces = Vec::new();
             for (place, positions) in places.into_iter().zip(&home) {
+                let rows = share.segment.rows_of_slice(positions)?;
+                let edge = |part: u32| rows.start + (rows.end - rows.start) * part / parts;
                 let piece =
-                    (share.segment.rows_of_slice(positions)?, Draw::new(Class::ORDINARY, 0, place, false));
-                without([piece], &share.away, &mut pieces);
+                    |part| (edge(part)..edge(part + 1), Draw::new(Class::ORDINARY, part, place, false));
+                without((0..parts).map(piece), &share.away, &mut pieces);
             }
             batch.cover(self.strata.input, &share.segment, pieces);
         }

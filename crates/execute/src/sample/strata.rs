@@ -47,6 +47,8 @@ pub struct Strata {
     pub(super) keeps_keys: bool,
     /// How many cells its positions are cut into, if its keys are scattered. A power of two.
     pub(super) cells: Option<u32>,
+    /// Whether its rows have no key, and so lie in a random order.
+    pub(super) is_shuffled: bool,
     pub(super) block_rows: u32,
     pub(super) shares: Vec<Share>,
     pub(super) partners: Partners,
@@ -161,6 +163,7 @@ impl Strata {
             input,
             keeps_keys: design.keeps_keys || design.cuts.is_empty(),
             cells: is_scattered.then_some(cells as u32),
+            is_shuffled: designer.units.are_rows,
             block_rows: design.block_rows,
             shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
             partners: partners.into(),

@@ -19,6 +19,8 @@ use super::scope::Scope;
 const MOST_NAMED_ROWS: f64 = 16.0;
 /// Every interval allows for so many units that the sample lacks.
 const FEW_VALUES: usize = 3;
+/// A column is taken to be one to one with the shard key if its values have about as many rows.
+const TWINS: std::ops::Range<f64> = 0.85..1.15;
 
 /// The columns that a query tests for being one of several values.
 pub fn listed_columns(block: &Block, groups: &[Expr], aggregates: &[AggregateFunction]) -> Vec<Column> {
@@ -53,18 +55,30 @@ fn conditions(block: &Block) -> Vec<&Expr> {
 
 /// Whether a `listed` column, or a lookup's key, names single rows or small shard keys.
 pub fn singles_out_rows(chain: &Chain, listed: &[Column], scope: &Scope) -> bool {
-    let facts = scope.facts(chain.driver);
+    let (chains, driver) = (aligned(chain), scope.facts(chain.driver));
+    let is_small = |key: &usize| driver.table_rows() <= *KEY_ROWS.end() as f64 * driver.distinct(*key);
+    let small_key = driver.table.shard_key.filter(is_small);
+    let is_twin_of =
+        |at: usize, key: usize| TWINS.contains(&(driver.local_fan_out(at) / driver.local_fan_out(key)));
     let names_rows = |column: &Column| {
         let column = Expr::from(column.clone());
-        let Some((_, at)) = scope.stored(&column).filter(|&(input, _)| input == chain.driver) else {
+        let Some((input, at)) = scope.stored(&column).filter(|_| !scope.type_of(&column).is_temporal())
+        else {
             return false;
         };
-        let most = if facts.table.shard_key == Some(at) { *KEY_ROWS.end() as f64 } else { MOST_NAMED_ROWS };
-        !scope.type_of(&column).is_temporal() && facts.table_rows() <= most * facts.distinct(at)
+        let has_few_rows =
+            scope.facts(input).table_rows() <= MOST_NAMED_ROWS * scope.facts(input).distinct(at);
+        match input == chain.driver {
+            true => has_few_rows || small_key.is_some_and(|key| is_twin_of(at, key)),
+            false => has_few_rows && small_key.is_some() && chains.iter().any(|it| it.driver == input),
+        }
     };
-    listed.iter().any(names_rows)
-        || chain.links.iter().any(|link| match link.shape {
-            Shape::Aligned => singles_out_rows(&link.right, listed, scope),
-            Shape::Lookup(_) => link.keys.iter().flat_map(|(left, _)| left.column_refs()).any(names_rows),
-        })
+    let lookups = chains.iter().flat_map(|it| &it.links).filter(|link| link.shape != Shape::Aligned);
+    lookups.flat_map(|link| &link.keys).flat_map(|(left, _)| left.column_refs()).chain(listed).any(names_rows)
+}
+
+/// Itself, and all that are aligned with it.
+fn aligned(chain: &Chain) -> Vec<&Chain> {
+    let links = chain.links.iter().filter(|link| link.shape == Shape::Aligned);
+    links.flat_map(|link| aligned(&link.right)).chain([chain]).collect()
 }
