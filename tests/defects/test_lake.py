@@ -1290,7 +1290,8 @@ def test_a_rollback_takes_nobody_elses_correction_for_one_of_its_own_that_made_n
             if is_theirs_too:
                 cluster.sql(f"CREATE TABLE {table} AS SELECT * FROM source")
                 cluster.sql(f"UPDATE {table} SET n = -1 WHERE n = 1")
-            assert isinstance(deleting.exception(), (psycopg.errors.QueryCanceled, psycopg.errors.DuplicateTable, type(None)))
+            overtaken = [psycopg.errors.DuplicateTable] if is_theirs_too else []
+            assert isinstance(deleting.exception(), (psycopg.errors.QueryCanceled, type(None), *overtaken))
             connection.execute("ROLLBACK")
     assert [row[0] for row in cluster.sql("SHOW TABLES")] == ["shared", "source"]
     assert cluster.sql("SELECT COUNT(*), MIN(n) FROM shared") == [[300, -1]]

@@ -22,8 +22,8 @@ def cluster(module_up):
     return module_up("--workers 2 --coordinators 2 --partitions 4")
 
 
-def one_row():
-    rows, sink = pa.table({"n": [1]}), io.BytesIO()
+def stream_of(count):
+    rows, sink = pa.table({"n": list(range(1, count + 1))}), io.BytesIO()
     with pa.ipc.new_stream(sink, rows.schema) as writer:
         writer.write_table(rows)
     return sink.getvalue()
@@ -47,38 +47,38 @@ def commits_wait_to_be_safe(cluster):
 
 def test_a_delete_and_an_undo_get_through_beside_steady_loads(cluster):
     cluster.load("fed", "SELECT 0::BIGINT AS n", "--load-id first")
-    over, acknowledged = threading.Event(), []
+    over, acknowledged, body = threading.Event(), [], stream_of(20000)
 
     def feed(at):
         while not over.is_set():
-            acknowledged.append(cluster.http("POST", "/v1/tables/fed/load", one_row(), url=cluster.urls[at % 2]).read())
+            acknowledged.append(cluster.http("POST", "/v1/tables/fed/load", body, url=cluster.urls[at % 2]).read())
 
-    with ThreadPoolExecutor(12) as pool:
-        feeding = [pool.submit(feed, at) for at in range(12)]
+    with ThreadPoolExecutor(6) as pool:
+        feeding = [pool.submit(feed, at) for at in range(6)]
         try:
-            eventually(lambda: len(acknowledged) > 24)
-            [[outcome]] = cluster.sql("DELETE FROM fed WHERE n % 2 = 1")
+            eventually(lambda: len(acknowledged) > 12)
+            [[outcome]] = cluster.sql("DELETE FROM fed WHERE n % 1000 = 1")
             cluster.run("undo", "fed", "first")
         finally:
             over.set()
         for each in feeding:
             each.result()
-    assert cluster.sql("SELECT COUNT(*) FROM fed") == [[len(acknowledged) - int(outcome.split()[1])]]
+    assert cluster.sql("SELECT COUNT(*) FROM fed") == [[20000 * len(acknowledged) - int(outcome.split()[1])]]
 
 
 def test_a_load_that_was_undone_is_not_put_back_by_its_own_retry(cluster):
     cluster.sql("CREATE TABLE retried (n BIGINT)")
     path = f"/v1/tables/retried/load?load_id=x&since={sources(cluster, 'retried', 'x')['snapshot']}"
-    cluster.http("POST", path, one_row())
+    cluster.http("POST", path, stream_of(1))
     cluster.run("undo", "retried", "x")
     with pytest.raises(Refused, match="load_undone"):
-        cluster.http("POST", path, one_row())
+        cluster.http("POST", path, stream_of(1))
     assert cluster.sql("SELECT * FROM retried") == []
 
 
 def test_an_empty_load_id_is_refused(cluster):
     with pytest.raises(Refused, match="empty"):
-        cluster.http("POST", "/v1/tables/nameless/load?load_id=", one_row())
+        cluster.http("POST", "/v1/tables/nameless/load?load_id=", stream_of(1))
 
 
 def test_a_long_delete_does_not_stand_in_the_way_of_undoing_a_replacement(cluster):
@@ -126,7 +126,7 @@ def test_pythons_first_loads_may_come_from_several_threads(cluster):
 def test_a_replacement_succeeds_though_its_table_is_renamed_before_that_is_acknowledged(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.sql("CREATE TABLE t AS SELECT 0::BIGINT AS n")
-    cluster.http("POST", "/v1/tables/t/load?staging=0123456789ab", one_row())
+    cluster.http("POST", "/v1/tables/t/load?staging=0123456789ab", stream_of(1))
     digest = sources(cluster, "t%20(loading%200123456789ab)", "job")["provenance"]["digest"]
     request = {
         "staging": "0123456789ab",
@@ -146,7 +146,7 @@ def test_a_replacement_succeeds_though_its_table_is_renamed_before_that_is_ackno
 
 def test_the_history_calls_no_load_cancelled_that_took_effect(up):
     cluster = up("--workers 2 --layout fixed")
-    url, body = urlparse(cluster.urls[0]), one_row()
+    url, body = urlparse(cluster.urls[0]), stream_of(1)
     head = f"POST /v1/tables/t/load?load_id=x HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\n"
     with commits_wait_to_be_safe(cluster), socket.create_connection((url.hostname, url.port)) as link:
         link.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)

@@ -94,6 +94,10 @@ def test_a_stray_row_in_a_tables_first_load_expires_nothing(cluster):
     cluster.sql("ALTER TABLE at_once SET (retention = '29 days')")
     eventually(lambda: jump(cluster, "at_once"))
     assert ids(cluster, "at_once") == [*range(30), 900]
+    # The jump stays while the rows before it are away.
+    cluster.sql("DELETE FROM at_once WHERE id < 900")
+    cluster.sql("INSERT INTO at_once VALUES (901, '2023-01-01')")
+    eventually(lambda: jump(cluster, "at_once") == {"from": "2020-01-30", "to": "2023-01-01"})
 
 
 def test_undoing_a_load_that_bridged_a_jump_brings_back_what_was_held(cluster):
@@ -104,6 +108,18 @@ def test_undoing_a_load_that_bridged_a_jump_brings_back_what_was_held(cluster):
     eventually(lambda: ids(cluster, "bridged") == [*range(71, 101)])
     cluster.run("undo", "bridged", "bridge")
     assert jump(cluster, "bridged") and ids(cluster, "bridged") == [*range(30), 100]
+
+
+def test_rows_that_are_held_are_still_held_after_a_restore(up, tmp_path):
+    cluster = up("--workers 1")
+    with_retention(cluster, "t")
+    cluster.load("t", DAYS.format(700, 710))
+    eventually(lambda: jump(cluster, "t"))
+    cluster.run("backup", tmp_path / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", tmp_path / "backup", "t")
+    eventually(lambda: jump(cluster, "t"))
+    assert ids(cluster, "t") == [*range(30), *range(700, 710)]
 
 
 def test_a_limit_for_all_users_does_not_stop_the_clusters_own_work(up):

@@ -1,6 +1,8 @@
 """What a PostgreSQL session keeps from one statement to the next: its snapshot, its time, its settings and its cursors."""
 
+import contextlib
 import socket
+import subprocess
 
 import psycopg
 import pytest
@@ -90,3 +92,43 @@ def test_a_whole_number_in_order_by_is_a_columns_place_by_every_way_in(cluster):
     with postgres(cluster) as db:
         for order, rows in [("%s DESC", [(3,), (2,)]), ("%s", [(0,), (1,)]), ("-id * %s", [(3,), (2,)])]:
             assert db.execute(f"SELECT id FROM t ORDER BY {order} LIMIT 2", [1]).fetchall() == rows
+
+
+def test_a_query_that_is_forbidden_when_it_is_described_has_its_address_in_the_history(cluster):
+    cluster.sql("REVOKE SELECT ON secret FROM PUBLIC")
+    cluster.sql("CREATE TABLE secret (n INT)")
+    with postgres(cluster, token=cluster.tokens["reader"]) as db, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        db.execute("SELECT n FROM secret WHERE n = %s", [1])
+    assert cluster.sql("SELECT client FROM query_history WHERE outcome = 'forbidden'") == [["127.0.0.1"]]
+
+
+def test_a_cancel_under_tls_is_not_reported_as_failed(up, tmp_path):
+    cluster, certificate, key = up("--workers 1"), tmp_path / "certificate.pem", tmp_path / "key.pem"
+    request = "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=127.0.0.1"
+    subprocess.run([*request.split(), "-out", certificate, "-keyout", key], check=True, capture_output=True)
+    cluster.kill("coordinator-0")
+    cluster.variables = {"BALLPARK_TLS_CERTIFICATE": str(certificate), "BALLPARK_TLS_KEY": str(key)}
+    cluster.start("coordinator-0")
+
+    def connect():
+        with contextlib.suppress(psycopg.OperationalError):
+            return postgres(cluster)
+
+    with eventually(connect) as db:
+        assert db.pgconn.ssl_in_use
+        db.cancel_safe()
+
+
+def test_a_notice_reaches_its_user_beside_a_count_under_until_and_with_csv(up):
+    cluster, notices, count = up("--workers 1 --coordinators 2"), [], "SELECT COUNT(*) FROM query_history"
+    cluster.sql("CREATE TABLE closed AS SELECT 1 AS n")
+    cluster.sql("REVOKE SELECT ON closed FROM PUBLIC")
+    with postgres(cluster) as db:
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute("CREATE TABLE copied AS SELECT * FROM closed")
+        assert "GRANT" in notices.pop()
+        db.execute(f"{count}; SET ballpark.until = '1%'")
+        cluster.pause("coordinator-1")
+        db.execute(count)
+        assert "query_history" in notices.pop()
+    assert "query_history" in cluster.run("query", "--format=csv", count, env={"BALLPARK_URL": cluster.urls[0]}).stderr

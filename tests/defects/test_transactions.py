@@ -16,9 +16,9 @@ def cluster(module_up):
     return module_up("--workers 2 --coordinators 2 --partitions 4")
 
 
-def postgres(cluster, at=0):
+def postgres(cluster, at=0, token=None):
     url = urlparse(cluster.urls[at])
-    return psycopg.connect(host=url.hostname, port=url.port, user="u", password=cluster.token, autocommit=True)
+    return psycopg.connect(host=url.hostname, port=url.port, user="u", password=token or cluster.token, autocommit=True)
 
 
 def names(cluster):

@@ -24,6 +24,7 @@ impl Gateway {
     pub fn audit(&self, caller: &Caller, action: &str, statement: &str) -> Audit {
         let entry = HistoryEntry {
             outcome: "cancelled".into(),
+            client: caller.address.clone(),
             ..HistoryEntry::new(&caller.name, action, statement)
         };
         Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry, unfinished: None }

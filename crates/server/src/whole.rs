@@ -374,7 +374,8 @@ fn of_a_change(last: &Update) -> Whole {
         | ["created", _, .., "with", count, "row" | "rows"] => count.parse().ok(),
         _ => None,
     });
-    let notice = Some(lines.collect::<Vec<_>>().join("; ")).filter(|warnings| !warnings.is_empty());
+    let notice = Some(Vec::from_iter(lines.chain(last.notice.as_deref())).join("; "))
+        .filter(|warnings| !warnings.is_empty());
     Whole {
         rows: RecordBatch::new_empty(Schema::empty().into()),
         notice,
@@ -384,9 +385,16 @@ fn of_a_change(last: &Update) -> Whole {
 }
 
 fn notice(last: &Update, precision: Precision) -> Option<String> {
-    if precision.until.is_none() {
-        return last.notice.as_ref()?.contains(HISTORY_IS_BEHIND).then(|| HISTORY_IS_BEHIND.into());
+    let own = precision.until.and_then(|_| how_close(last, precision));
+    let tells_of_history =
+        |notice: &Option<String>| notice.as_ref().is_some_and(|it| it.contains(HISTORY_IS_BEHIND));
+    match tells_of_history(&last.notice) && !tells_of_history(&own) {
+        true => Some(own.map(|own| own + "; ").unwrap_or_default() + HISTORY_IS_BEHIND),
+        false => own,
     }
+}
+
+fn how_close(last: &Update, precision: Precision) -> Option<String> {
     if last.state == State::Exact {
         let mut columns = last.answer.rows.columns().iter().zip(&last.estimated);
         return if columns.any(|(column, is_estimated)| *is_estimated && is_rounded(column) != Ok(false)) {

@@ -450,10 +450,13 @@ async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -
 }
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
-    let Some(retention) = table.retention.as_deref().map(ballpark_plan::with_units) else { return Ok(()) };
-    client
-        .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&table.definition.name)))
-        .await
+    let retention = table.retention.as_deref().map(ballpark_plan::with_units);
+    for (option, value) in [("newest_day", &table.newest_day), ("retention", &retention)] {
+        let Some(value) = value else { continue };
+        let (name, value) = (quoted(&table.definition.name), value.replace('\'', "''"));
+        client.execute(format!("ALTER TABLE {name} SET ({option} = '{value}')")).await?;
+    }
+    Ok(())
 }
 
 async fn has_retention(client: &Client, name: &str) -> Result<bool> {

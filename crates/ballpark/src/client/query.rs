@@ -156,6 +156,9 @@ fn write_csv(update: &Update) -> io::Result<()> {
             }
         })))?;
     }
+    if let Some(notice) = &update.notice {
+        eprintln!("{}", super::printable_lines(notice));
+    }
     if update.state == State::Stopped {
         eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
     }

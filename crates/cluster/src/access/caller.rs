@@ -41,6 +41,9 @@ pub struct Caller {
     /// What was known of the other users when this one's token was shown.
     #[serde(skip)]
     pub directory: Option<Directory>,
+    /// Where its request came from, for the history.
+    #[serde(skip)]
+    pub address: Option<String>,
     /// The limit that the caller's connection has set itself. It cannot lift the one that an admin has set.
     #[serde(skip)]
     pub statement_timeout: Option<Duration>,
@@ -57,6 +60,7 @@ impl Caller {
             groups: Vec::new(),
             needs_prefix: false,
             transaction: None,
+            address: None,
             issuer: Issuer::default(),
             directory: None,
             statement_timeout: None,

@@ -25,6 +25,10 @@ pub(super) fn first_day(days: &[i64]) -> Option<i64> {
 pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
     let start = days.partition_point(|day| *day <= from.day).saturating_sub(1);
     let Some(&first) = days.get(start) else { return from.clone() };
+    // Deleting the rows before a jump, as to load them again, does not confirm it.
+    if from.jumped_to.is_some() && first - from.day > free_gap(days_kept) {
+        return Reckoning { jumped_to: days.last().copied(), ..from.clone() };
+    }
     let expired = from.earlier.iter().filter(|day| **day < days[0]);
     let gaps = expired.chain(&days[..=start]).rev().tuple_windows().map(|(later, earlier)| later - earlier);
     let gaps = gaps.take(GAPS_RECALLED).sorted().collect_vec();

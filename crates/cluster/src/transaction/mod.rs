@@ -150,9 +150,9 @@ impl Coordinator {
         let carried = self.refreshes_for(&table, segments).await;
         let refreshes = &carried.refreshes;
         let change = |snapshot: Arc<Snapshot>| async move {
-            self.confirm_draft(draft, writer, &snapshot, refreshes).await.map(Change::Together)
+            let parts = self.confirm_draft(draft, writer, &snapshot, refreshes).await?;
+            cancellation.begin_commit().map(|()| Change::Together(parts))
         };
-        cancellation.begin_commit()?;
         let version =
             Delivery::new(self, &self.loads.uncommitted, table).commit_once(&load_id, change).await?;
         drop(carried);

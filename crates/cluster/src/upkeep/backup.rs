@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
     RestoredReceipt, Snapshot, Table, View, is_staged_by_a_load, staging_name,
@@ -59,6 +60,9 @@ pub struct BackedUpTable {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub notes: BTreeMap<String, BTreeMap<String, String>>,
     pub retention: Option<String>,
+    /// The date that its retention counts back from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newest_day: Option<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
 }
@@ -150,6 +154,11 @@ impl BackedUpTable {
             receipts,
             former,
             retention,
+            newest_day: history
+                .latest()
+                .reckonings
+                .get(&table.id)
+                .and_then(|it| Some(date32_to_datetime(it.day.try_into().ok()?)?.date().to_string())),
             segments,
         }
     }

@@ -375,7 +375,8 @@ impl FromRequestParts<Arc<Gateway>> for Authenticated {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
-        let caller = gateway.authenticate(bearer(&parts.headers))?;
+        let address = parts.extensions.get().and_then(Earshot::address);
+        let caller = Caller { address, ..gateway.authenticate(bearer(&parts.headers))? };
         gateway.require_not_shut_out(&caller, &format!("{} {}", parts.method, parts.uri.path()))?;
         Ok(Self(caller))
     }

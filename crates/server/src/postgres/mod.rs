@@ -275,8 +275,7 @@ impl Conversation {
     }
 
     async fn commit_batch(&mut self) -> Result<()> {
-        if self.session.batch_has_changes() {
-            self.cancel.check()?;
+        if !self.session.in_transaction() && self.session.has_changes() {
             self.run_in_session("COMMIT", Next::EndOfBatch).await?;
         }
         Ok(())
@@ -599,8 +598,12 @@ impl Conversation {
 
     /// Runs a statement until it ends, or is cancelled, or the client goes away.
     async fn run_in_session(&mut self, sql: &str, next: Next) -> Result<Reply> {
-        // The change before a COMMIT may have taken effect, so it is too late to cancel.
-        let cancel = if command::commits(sql) { Cancel::never() } else { self.cancel.clone() };
+        // If a COMMIT has nothing left to do, the change before it may have taken effect, so it is too late to cancel.
+        let cancel = if command::commits(sql) && !self.session.has_changes() {
+            Cancel::never()
+        } else {
+            self.cancel.clone()
+        };
         let statement = ballpark_cluster::Cancellation::default();
         let mut reply = tokio::select! {
             reply = cancel.until_commit(&statement, self.session.run(sql, next, &statement)) => reply?,

@@ -92,9 +92,9 @@ impl Session {
         Err(Error::user("failed_transaction", message))
     }
 
-    /// Whether the end of the batch has anything to commit.
-    pub fn batch_has_changes(&self) -> bool {
-        !self.in_transaction() && !self.transaction.draft.is_empty()
+    /// Whether it has anything to commit.
+    pub fn has_changes(&self) -> bool {
+        !self.transaction.draft.is_empty()
     }
 
     /// At the end of a message of statements, or at a Sync.
@@ -141,8 +141,10 @@ impl Session {
         if draft.is_empty() {
             return Ok(());
         }
+        // It ends the transaction even if it is cancelled.
+        self.transaction.is_begun = false;
         let mut audit = self.gateway.audit(caller, "commit", &draft.names().join(", "));
-        (audit.entry.client, audit.unfinished) = (self.earshot.address(), Some(cancellation.clone()));
+        audit.unfinished = Some(cancellation.clone());
         let outcome = audit.of(self.gateway.coordinator.commit_draft(&draft, caller, cancellation)).await;
         outcome.or_else(|error| self.roll_back().and(Err(error)))
     }
@@ -152,6 +154,7 @@ impl Session {
         Ok(Caller {
             statement_timeout: self.settings.statement_timeout()?,
             snapshot: self.transaction.snapshot,
+            address: self.earshot.address(),
             transaction: Some(self.transaction.place(&self.settings, next)),
             ..caller
         })
@@ -257,7 +260,6 @@ impl Session {
             }
             Command::Catalog => {
                 let mut audit = self.gateway.audit(&caller, "query", sql);
-                audit.entry.client = self.earshot.address();
                 let asking = async {
                     let unread = self.gateway.coordinator.unread(&caller)?;
                     let rows = self.ask_catalog(sql, &caller).await?;
@@ -275,11 +277,14 @@ impl Session {
                     Whole { rows, notice, unread, .. } if rows.num_columns() > 0 => {
                         Reply { notice, unread: Some(unread), ..Reply::rows(self.for_client(&rows)?) }
                     }
-                    Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
-                        "INSERT" => format!("INSERT 0 {rows}"),
-                        "CREATE" => format!("SELECT {rows}"),
-                        verb => format!("{verb} {rows}"),
-                    }),
+                    Whole { changed: Some(rows), notice, .. } => {
+                        let tag = match text::verb(sql).as_str() {
+                            "INSERT" => format!("INSERT 0 {rows}"),
+                            "CREATE" => format!("SELECT {rows}"),
+                            verb => format!("{verb} {rows}"),
+                        };
+                        Reply { notice, ..Reply::tag(&tag) }
+                    }
                     Whole { notice, .. } => Reply { notice, ..Reply::tag(&tag(sql)) },
                 }
             }
@@ -343,9 +348,7 @@ impl Session {
     ) -> Result<Whole> {
         let Self { gateway, settings, transaction, earshot, changer, .. } = self;
         check_length(sql).and(transaction.require_changeable(settings, next)).inspect_err(|error| {
-            let mut audit = gateway.audit(&caller, "query", sql);
-            audit.entry.client = earshot.address();
-            audit.refused(error);
+            gateway.audit(&caller, "query", sql).refused(error);
         })?;
         transaction.has_queried = true;
         *changer = Some(caller.clone());

@@ -65,7 +65,8 @@ pub async fn greet(
         Some(In::CancelRequest(request)) => {
             let (connection, secret) = (request.pid, request.secret_key.to_bytes().into());
             server.gateway.coordinator.interrupt(Interrupt { connection, secret }).await;
-            return Ok(None);
+            // Under TLS, libpq takes an end that is not announced for a failure.
+            return client.close().await.map(|()| None);
         }
         _ => return Ok(None),
     };
