@@ -14,3 +14,6 @@ Metadata on the column was the other place for it. That would follow a renaming,
 
 **Cost.** A load in doubt reads its files three times, even from a bucket. The checks take a glance at each text, and a second parse of quoted numbers in JSON. `1.200` beside `950` needs `--decimal`.
 Findings go by a column's name, so a renaming loses them, and tables that an earlier release loaded have none. The order to read files has more fields, and so is of protocol 13.
+
+**Who tried to break it.** A second model tester. Only the first load recorded a finding, so its undo forgot it, and no flag let a second currency in. Each load records its own, and `--type` does.
+A column that SQL has filled still counts as untyped, until one load gives `--type`.

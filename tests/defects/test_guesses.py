@@ -290,3 +290,19 @@ def test_W15_a_field_that_is_quoted_among_bare_numbers_may_be_a_version(up, befo
     assert "--type tag=VARCHAR" in refusal(cluster, "load", "t", "-", input=text)
     cluster.run("load", "t", "-", input=text.replace("7", '"7"'))
     assert value(cluster, "SELECT MAX(tag) FROM t") == 1.1
+
+
+def test_a_currency_outlasts_the_first_load_until_a_flag_lets_another_in(up, tmp_path):
+    cluster, euros = up(SMALL), "n,fee\n1,€9\n"
+    for load in ("first", "second"):
+        cluster.run("load", "t", write(tmp_path / f"{load}.csv", "n,fee\n1,$5\n"), "--load-id", load)
+    cluster.run("undo", "t", "first")
+    assert "--type 'fee=BIGINT'" in refusal(cluster, "load", "t", "-", input=euros)
+    cluster.run("load", "t", "-", "--type", "fee=BIGINT", input=euros)
+
+
+@pytest.mark.parametrize("text", ['Full name\nAnn Lee\n""\nCy Doe\nDi Fox\n', "# of items\nNA\n1\n2\n5\n"])
+def test_an_early_null_in_a_list_makes_no_title(up, tmp_path, text):
+    cluster = up(SMALL)
+    cluster.run("load", "t", write(tmp_path / "a.csv", text))
+    assert value(cluster, "SELECT COUNT(*) FROM t") == 4

@@ -144,6 +144,8 @@ def test_a_carrier_with_one_amount_that_adds_up_is_not_dropped(cluster):
     "text",
     [
         "id,refund,eur\n1,total,10\n2,total,10\n3,partial,20\n4,total,15\n",
+        "customer,amount\nAnn,100\nBob,150\n,250\nCy,50\n",
+        "brand,item,eur\nColgate,Colgate Max,3.99\nColgate,Colgate Total,3.99\nElmex,Gel,5\nElmex,Kids,2\n",
         "id,eclipse\n1,partial\n2,partial\n3,total\n4,partial\n",
         "eur,refund\n50,partial\n50,total\n70,partial\n50,total\n",
     ],

@@ -43,9 +43,8 @@ impl Findings {
 
     /// What a load is to record. It repeats the `earlier` findings only if it `displaces` the record of them.
     pub fn beside(mut self, earlier: &Self, displaces: bool) -> Self {
-        for finding in earlier.0.iter().filter(|it| !matches!(it, Finding::Notations(_))) {
-            _ = if displaces { self.0.insert(finding.clone()) } else { self.0.remove(finding) };
-        }
+        self.0
+            .extend(earlier.0.iter().filter(|it| displaces && !matches!(it, Finding::Notations(_))).cloned());
         self
     }
 

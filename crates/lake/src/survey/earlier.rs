@@ -31,13 +31,16 @@ impl Seen {
             Origin::Guessed if is_plain && evidence.versions.may_be_among_numbers() => {
                 found.push(Finding::MaybeVersions(name.clone()));
             }
-            Origin::Given if was_untyped && !shows_type => column.origin = Origin::Unseen,
+            Origin::Given if was_untyped && !shows_type => {
+                column.origin = Origin::Unseen;
+                found.push(Finding::Untyped(name.clone()));
+            }
             Origin::Given if was_untyped && !self.is_text(&name, conventions) => {
                 let why =
                     "it was made VARCHAR by a load that had no value for it, and these values are not texts";
                 let advice = format!(
-                    "run ALTER TABLE … DROP COLUMN {} and load with --merge-schema, or drop the table if it has no rows, or give \
-                     --type {name}=VARCHAR to store them as texts",
+                    "give --type {name}=VARCHAR to store them as texts, or if the column is still empty, run ALTER TABLE … \
+                     DROP COLUMN {} and load with --merge-schema",
                     quoted(&name)
                 );
                 return Err(refusal(&name, why, advice));
@@ -60,13 +63,18 @@ impl Seen {
         }
         if column.data_type.is_numeric() {
             match (earlier.unit_of(&name), evidence.numbers.units.iter().next()) {
-                (Some(had), Some((unit, seen))) if !may_be_same_unit(had, unit) => {
+                (Some(had), Some((unit, seen)))
+                    if column.origin != Origin::Named && !may_be_same_unit(had, unit) =>
+                {
                     let why =
                         format!("{seen}, but the table's amounts were in {had}, another currency or unit");
                     return Err(refusal(
                         &name,
                         why,
-                        "mend that, load into another table, or give `ballpark load --replace` these files",
+                        format!(
+                            "load into another table, or give --type '{name}={}' to store them side by side",
+                            type_name(&column.data_type)
+                        ),
                     ));
                 }
                 (_, Some((unit, _))) => found.push(Finding::Unit(name, unit.to_string())),

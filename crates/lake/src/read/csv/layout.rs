@@ -142,8 +142,10 @@ impl Sample {
         let mut gaps = (1..rows.len()).filter(|&at| !rows[at].is_blank() && follows_gap(at));
         let below_gap = gaps.next().filter(|&at| at <= MOST_TITLE_ROWS && gaps.next().is_none());
         let comments = rows.iter().take_while(|row| row.cell(0).starts_with("# ")).count();
-        let has_prose_above = |at: usize| rows[..at].iter().flat_map(Row::filled).all(|it| it.contains(' '));
-        match below_gap.or((comments > 0).then_some(comments)) {
+        let has_prose_above = |at: usize| {
+            rows[1..at].iter().flat_map(Row::filled).all(|it| it.starts_with("# ") || it.contains(": "))
+        };
+        match below_gap.or((comments > 1 || comments == 1 && first.contains(": ")).then_some(comments)) {
             Some(at)
                 if at + 1 < rows.len() && !is_number_or_date(rows[at].cell(0)) && has_prose_above(at) =>
             {

@@ -15,6 +15,7 @@ use crate::survey::is_number_or_date;
 const NEAREST_TERMS: usize = 200;
 /// Fewer small numbers than this add up by chance, as 1, 2 and 3 do.
 const MANY_TERMS: usize = 6;
+const FEW_STEPS: u8 = 20;
 /// An amount that dwarfs fewer others than this is no reason to sum a whole file.
 const TELLING_TERMS: usize = 32;
 
@@ -48,6 +49,13 @@ impl Others<'_> {
         self.amounts(field, mark)
             .rev()
             .try_fold(beyond, |terms, term| Some(terms.with(term)).filter(|it| it.size <= most_size))
+    }
+
+    /// Whether they and their total are small multiples of one price, as 100, 150 and 250 are. Those often add up by chance.
+    fn are_in_few_steps(&self, field: usize, mark: DecimalMark, total: f64) -> bool {
+        let is_whole = |it: f64| (it - it.round()).abs() < 1e-6;
+        (2..=FEW_STEPS)
+            .any(|steps| self.amounts(field, mark).all(|term| is_whole(term / total * f64::from(steps))))
     }
 
     fn len(&self) -> usize {
@@ -102,7 +110,13 @@ pub fn judge_subtotal(
                 Some(terms) if group.beyond.is_some() && is_sum(total, terms, names_it || is_bare, true) => {
                     let is_unlikely = terms.count >= MANY_TERMS || terms.count >= 2 && total.abs() > 100.0;
                     let fits_label = is_bare && (file_has_totals || terms.count >= 2 && total.abs() > 10.0);
-                    if names_it || fits_label || is_unlikely { Verdict::Totals } else { Verdict::Data }
+                    let is_shown = match names_it {
+                        true => file_has_totals || terms.count >= 2,
+                        false => {
+                            is_unlikely && (file_has_totals || !group.are_in_few_steps(field, mark, total))
+                        }
+                    };
+                    if fits_label || is_shown { Verdict::Totals } else { Verdict::Data }
                 }
                 _ => Verdict::Data,
             }
