@@ -2,7 +2,7 @@
 
 import pytest
 from estimates import assert_stated, load_orders
-from test_intervals import ROWS, SMALL, assert_honest, stop, uniform
+from test_intervals import ROWS, SMALL, ask, assert_honest, stop, uniform
 
 
 @pytest.mark.parametrize(
@@ -69,7 +69,8 @@ def test_a_floor_near_a_whole_number_covers_when_it_stops(up):
     cluster = up(SMALL)
     cluster.load("shipments", f"SELECT x - AVG(x) OVER () + 4.9999 AS days FROM (SELECT 10 * {uniform(1)} AS x {ROWS})")
     assert_stated(cluster, "SELECT FLOOR(AVG(days) + 0.5) FROM shipments", 100, moment=stop, until=0.1)
-    assert_honest(cluster, "SELECT FLOOR(AVG(days)) FROM shipments", 1000, moment=stop, until=0.01)
+    stops = ask(cluster, "SELECT FLOOR(AVG(days)) FROM shipments", 1000, moment=stop, until=0.01)
+    assert sum(update["rows"][0][0]["low"] > 4 for update in stops) <= 1
 
 
 @pytest.mark.parametrize(
