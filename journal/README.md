@@ -124,3 +124,4 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Tests judge the engine from outside, and are shown to bite](judging-from-outside.md)
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
+- [The work that is kept aside](the-work-that-is-kept-aside.md)
