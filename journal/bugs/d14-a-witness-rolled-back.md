@@ -55,3 +55,6 @@ file. The node protocol is version 11.
 catalogs, and emptied or rolled back the catalog, with a worker down or the coordinators' folders gone. None of 2,267 answers lacked any of 2,265 acknowledged
 rows, and the cluster always served again. The argument above first said that equal bytes make equal disks, and the tester showed that [a copy can be
 told](d14-a-folder-put-back.md).
+
+**An attempt (W09, W10).** [This patch](d14-waiting-at-a-cold-start.patch) has a cold start wait for every witness, and both expected failures then pass. It is not applied yet. Three Rust tests demand a cold start
+without a host (`power.rs`, and two of `rollback.rs`) and need the operator's word in their set-up, and nobody else has checked its changes to five Python tests.
