@@ -1,0 +1,121 @@
+"""Open bugs of loading files. docs/known-issues.md describes them."""
+
+import json
+import random
+
+import pandas
+import pyarrow as pa
+import pytest
+from sources import accepts, types, value, write
+from test_remnants import StillOpen
+
+pytestmark = pytest.mark.xfail(strict=True, raises=StillOpen)
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    return module_up("--workers 1")
+
+
+@pytest.fixture(autouse=True)
+def no_table(cluster):
+    cluster.sql("DROP TABLE IF EXISTS t")
+
+
+@pytest.fixture
+def loads(cluster, tmp_path):
+    """Whether a text loads, as a file with a name of its own."""
+    names = (tmp_path / f"{n}.csv" for n in range(99))
+
+    def load(text, *flags):
+        done = cluster.run("load", "t", write(next(names), text), *flags, check=False)
+        assert done.returncode in (0, 1), done.stderr
+        return done.returncode == 0
+
+    return load
+
+
+def demand(is_right):
+    if not is_right:
+        raise StillOpen
+
+
+SHEETS = {
+    "FC01_small_group": (
+        "carrier,lane,kg\nA,x,120\nA,y,35\nA,,155\nB,x,41\nB,y,7\nB,,48\nC,x,300\nC,y,72\nC,,372\n,,575\n",
+        575,
+    ),
+    "FC01_group_of_one": (
+        "carrier,lane,kg\nB,x,410\nB,,410\nA,x,120\nA,y,35\nA,,155\nC,x,300\nC,y,72\nC,,372\n,,937\n",
+        937,
+    ),
+    "FC07_numeric_keys": (
+        "year,month,kg\n2025,1,120\n2025,2,35\n2025,,155\n2026,1,410\n2026,2,72\n2026,,482\n,,637\n",
+        637,
+    ),
+    "FC07_null": ("carrier,lane,kg\nA,x,120\nA,y,35\nA,NULL,155\nB,x,410\nB,y,72\nB,NULL,482\nNULL,NULL,637\n", 637),
+    "FC07_average": ("carrier,lane,kg,avg\nA,x,120,3\nA,y,35,5\nA,,155,4\nB,x,410,3\nB,y,72,5\nB,,482,4\n", 637),
+}
+
+
+@pytest.mark.parametrize("sheet", SHEETS)
+def test_subtotals_do_not_load_as_data(cluster, loads, sheet):
+    text, wanted = SHEETS[sheet]
+    if loads(text) or loads(text, "--totals", "skip"):
+        demand(value(cluster, "SELECT SUM(kg) FROM t") == wanted)
+
+
+def test_FC02_orders_with_some_empty_customers_load_with_no_flag(loads):
+    dice, prices = random.Random(4), [50, 100, 150, 200, 250]
+    rows = [f"{'' if dice.random() < 0.2 else f'c{dice.randrange(999)}'},{dice.choice(prices)}\n" for _ in range(500)]
+    demand(loads("customer,amount\n" + "".join(rows)))
+
+
+def test_FC02_a_product_that_costs_as_much_as_the_one_above_is_no_total(loads):
+    demand(loads("brand,product,price\nColgate,Colgate Max,3.99\nColgate,Colgate Total,3.99\nCrest,Crest Pro,3.19\n"))
+
+
+@pytest.mark.parametrize("step", ["undo", "rename"])
+def test_FC03_a_columns_currency_outlasts_an_undo_and_a_renaming(cluster, loads, step):
+    assert loads("k,p\na,$5\n", "--load-id", step) and loads("k,p\nb,$5\n")
+    if step == "undo":
+        cluster.run("undo", "t", step)
+    else:
+        cluster.sql("ALTER TABLE t RENAME COLUMN p TO q")
+    demand(not loads(f"k,{'q' if step == 'rename' else 'p'}\nc,€9\n"))
+
+
+def test_FC04_one_currency_in_two_spellings_loads_one_file_at_a_time(loads):
+    assert loads("k,p\na,5 €\n")
+    demand(loads("k,p\nb,7 EUR\n"))
+
+
+def test_FC05_a_column_that_sql_has_filled_is_text(cluster, loads):
+    assert loads("k,zip\na,\n")
+    cluster.sql("UPDATE t SET zip = '01234'")
+    demand(loads("k,zip\nc,94110\n"))
+
+
+def test_FC06_a_list_of_one_column_with_an_early_null_loads(loads):
+    demand(loads('Full name\nAnn Lee\n""\nCy Doe\nDi Fox\n'))
+
+
+def test_FC08_a_partition_of_a_spark_sink_has_only_committed_files(cluster, tmp_path):
+    files = [write(tmp_path / f"sink/day=1/part-{n}.parquet", pa.table({"n": [n]})) for n in (1, 10)]
+    write(tmp_path / "sink/_spark_metadata/0", "v1\n" + json.dumps({"path": files[0].as_uri(), "action": "add"}))
+    if accepts(cluster, "load", "t", tmp_path / "sink/day=1"):
+        demand(value(cluster, "SELECT SUM(n) FROM t") == 1)
+
+
+def test_FC09_two_loads_of_standard_input_are_not_one_file(cluster, loads):
+    cluster.run("load", "t", "-", input="n\n1\n")
+    assert loads("n\n10\n", "--replace", "--load-id", "slip")
+    cluster.run("load", "t", "-", input="n\n100\n")
+    demand(cluster.run("undo", "t", "slip", check=False).returncode == 0)
+    assert value(cluster, "SELECT SUM(n) FROM t") == 101
+
+
+def test_W07_an_evenly_spaced_index_of_pandas_is_a_column(cluster, tmp_path):
+    pandas.DataFrame({"kg": [5, 6, 7]}, pandas.RangeIndex(2024, 2027, name="year")).to_parquet(tmp_path / "a.parquet")
+    if accepts(cluster, "load", "t", tmp_path / "a.parquet"):
+        demand("year" in types(cluster, "t"))
