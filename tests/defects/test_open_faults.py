@@ -103,7 +103,7 @@ def test_OB05_queries_and_drops_go_on_when_the_full_disk_is_etcds_too(tmp_path):
     script = f"from test_open_faults import *; fill_the_disk_that_etcd_shares({str(tmp_path)!r})"
     unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
     variables = {**os.environ, "BALLPARK_BINARY": BINARY, "PYTHONPATH": os.pathsep.join(sys.path)}
-    done = subprocess.run([*unshare, sys.executable, "-c", script], env=variables, timeout=400)
+    done = subprocess.run([*unshare, sys.executable, "-c", script], env=variables, timeout=400, check=False)
     if done.returncode == STILL_OPEN:
         raise StillOpen
     done.check_returncode()

@@ -6,7 +6,7 @@ import random
 import pandas
 import pyarrow as pa
 import pytest
-from sources import accepts, types, value, write
+from sources import accepts, refusal, types, value, write
 from test_remnants import StillOpen
 
 pytestmark = pytest.mark.xfail(strict=True, raises=StillOpen)
@@ -85,9 +85,10 @@ def test_FC03_a_columns_currency_outlasts_an_undo_and_a_renaming(cluster, loads,
     demand(not loads(f"k,{'q' if step == 'rename' else 'p'}\nc,€9\n"))
 
 
-def test_FC04_one_currency_in_two_spellings_loads_one_file_at_a_time(loads):
-    assert loads("k,p\na,5 €\n")
-    demand(loads("k,p\nb,7 EUR\n"))
+def test_FC04_a_refusal_gives_no_advice_that_is_refused_too(cluster, loads, tmp_path):
+    advice = refusal(cluster, "load", "t", write(tmp_path / "both.csv", "k,p\na,$5\nb,€7\n"))
+    assert loads("k,p\na,$5\n")
+    demand("one at a time" not in advice or loads("k,p\nb,€7\n"))
 
 
 def test_FC05_a_column_that_sql_has_filled_is_text(cluster, loads):
