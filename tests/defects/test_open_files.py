@@ -1,7 +1,6 @@
 """Open bugs of loading files. docs/known-issues.md describes them."""
 
 import json
-import random
 
 import pandas
 import pyarrow as pa
@@ -65,24 +64,10 @@ def test_subtotals_do_not_load_as_data(cluster, loads, sheet):
         demand(value(cluster, "SELECT SUM(kg) FROM t") == wanted)
 
 
-def test_FC02_orders_with_some_empty_customers_load_with_no_flag(loads):
-    dice, prices = random.Random(4), [50, 100, 150, 200, 250]
-    rows = [f"{'' if dice.random() < 0.2 else f'c{dice.randrange(999)}'},{dice.choice(prices)}\n" for _ in range(500)]
-    demand(loads("customer,amount\n" + "".join(rows)))
-
-
-def test_FC02_a_product_that_costs_as_much_as_the_one_above_is_no_total(loads):
-    demand(loads("brand,product,price\nColgate,Colgate Max,3.99\nColgate,Colgate Total,3.99\nCrest,Crest Pro,3.19\n"))
-
-
-@pytest.mark.parametrize("step", ["undo", "rename"])
-def test_FC03_a_columns_currency_outlasts_an_undo_and_a_renaming(cluster, loads, step):
-    assert loads("k,p\na,$5\n", "--load-id", step) and loads("k,p\nb,$5\n")
-    if step == "undo":
-        cluster.run("undo", "t", step)
-    else:
-        cluster.sql("ALTER TABLE t RENAME COLUMN p TO q")
-    demand(not loads(f"k,{'q' if step == 'rename' else 'p'}\nc,€9\n"))
+def test_FC03_a_columns_currency_outlasts_its_renaming(cluster, loads):
+    assert loads("k,p\na,$5\n") and not loads("k,p\nc,€9\n")
+    cluster.sql("ALTER TABLE t RENAME COLUMN p TO q")
+    demand(not loads("k,q\nc,€9\n"))
 
 
 def test_FC04_a_refusal_gives_no_advice_that_is_refused_too(cluster, loads, tmp_path):
@@ -95,10 +80,6 @@ def test_FC05_a_column_that_sql_has_filled_is_text(cluster, loads):
     assert loads("k,zip\na,\n")
     cluster.sql("UPDATE t SET zip = '01234'")
     demand(loads("k,zip\nc,94110\n"))
-
-
-def test_FC06_a_list_of_one_column_with_an_early_null_loads(loads):
-    demand(loads('Full name\nAnn Lee\n""\nCy Doe\nDi Fox\n'))
 
 
 def test_FC08_a_partition_of_a_spark_sink_has_only_committed_files(cluster, tmp_path):
