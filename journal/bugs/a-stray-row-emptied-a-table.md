@@ -21,3 +21,5 @@ rows that were due anyway, until the next pass, five seconds later. A jump from 
 **What the first fix missed.** A model tester of it emptied a table by a stray row in its first load (TC03), and by many wrong days, which set the usual gap themselves (TC04).
 Only gaps that have been passed count. Undoing a load that had bridged a jump brought nothing back (TC05): such an expiry is left out, and the reckoning is put back.
 A restore let the held rows expire (TC02), so a backup has the day that each retention counts from.
+
+Three stray days in a first load still emptied it, so the first reckoning begins a fifth of the days back. Beginning at the middle would hold back a table of two old days and today.

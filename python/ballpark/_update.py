@@ -39,6 +39,9 @@ class Estimate:
         value, low, high = self.value, self.low, self.high
         if value is None:
             return "?"
+        if not math.isfinite(value):
+            return f"~{value} ± ?"
+        low, high = (end if end is not None and math.isfinite(end) else None for end in (low, high))
         if low is None:
             return f"~{_at_place(value, _place(value, 2))} ± ?" if high is None else f"≤ {_plain(high)}"
         if high is None:

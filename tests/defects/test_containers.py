@@ -95,3 +95,11 @@ def test_a_proxy_that_fails_in_json_counts_as_unreachable():
             ballpark.Client(f"http://127.0.0.1:{proxy.server_port}", "any").query("SELECT 1").exact()
         proxy.shutdown()
     assert failure.value.transient
+
+
+def test_CA41_a_notebook_shows_an_estimate_that_is_not_a_number(up):
+    cluster = up("--workers 1 --copies 1")
+    x = "CASE WHEN i % 10 = 0 THEN 'nan'::DOUBLE ELSE i END"
+    cluster.load("t", f"SELECT i AS id, {x} AS x FROM range(3000000) r(i)")
+    for update in ballpark.Client(cluster.urls, cluster.token).query("SELECT MAX(x), AVG(id) FROM t", max_step=0.05):
+        assert update._repr_html_()

@@ -1,6 +1,5 @@
 """Open bugs of the clients and of signing in. docs/known-issues.md describes them."""
 
-import ballpark
 import pytest
 from harness import Refused, eventually
 from sources import answer
@@ -37,15 +36,6 @@ def test_W33_a_session_loses_a_group_that_its_user_has_left(company):  # noqa: F
     assert earlier and not may(cluster, later, "SELECT pay FROM payroll")
     if may(cluster, earlier, "SELECT pay FROM payroll"):
         raise StillOpen
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="an estimate's digits go by the logarithm of its value")
-def test_CA41_a_notebook_shows_an_estimate_that_is_not_a_number(up):
-    cluster = up("--workers 1 --copies 1")
-    x = "CASE WHEN i % 10 = 0 THEN 'nan'::DOUBLE ELSE i END"
-    cluster.load("t", f"SELECT i AS id, {x} AS x FROM range(3000000) r(i)")
-    for update in ballpark.Client(cluster.urls, cluster.token).query("SELECT MAX(x), AVG(id) FROM t", max_step=0.05):
-        assert update._repr_html_()
 
 
 @pytest.mark.xfail(strict=True, raises=StillOpen, reason="the message is DataFusion's")

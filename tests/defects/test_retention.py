@@ -129,3 +129,11 @@ def test_a_limit_for_all_users_does_not_stop_the_clusters_own_work(up):
     cluster.sql("ALTER USER ALL SET max_queries = 0")
     cluster.load("t", DAYS.format(20, 31), "--replace-where id>=20")
     eventually(lambda: ids(cluster, "t") == [*range(1, 31)])
+
+
+def test_TC03_three_stray_days_in_a_first_load_expire_no_real_rows(cluster):
+    """A row that is due by any reckoning shows when the retention has run."""
+    cluster.load("strays", f"{DAYS.format(-1, 30)} UNION ALL {DAYS.format(1500, 1503)}", "--time-column day")
+    cluster.sql("ALTER TABLE strays SET (retention = '29 days')")
+    eventually(lambda: -1 not in ids(cluster, "strays"), seconds=120)
+    assert ids(cluster, "strays")[:30] == list(range(30))

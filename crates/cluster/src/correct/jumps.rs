@@ -16,9 +16,9 @@ pub(super) fn free_gap(days_kept: i64) -> i64 {
     days_kept.clamp(1, WEEK)
 }
 
-/// Where a table's first reckoning begins. The last one or two of its `days` may be strays, if it has many more.
+/// Where a table's first reckoning begins. The last fifth of its `days` may be strays.
 pub(super) fn first_day(days: &[i64]) -> Option<i64> {
-    days.iter().nth_back((days.len() / 5).min(2)).copied()
+    days.iter().nth_back(days.len() / 5).copied()
 }
 
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
