@@ -53,6 +53,10 @@ impl Cells {
     pub fn rows_of_each(&self, segment: &Segment) -> Result<Vec<Range<u32>>> {
         if self.starts.is_empty() { Ok(Vec::new()) } else { segment.rows_from_each(&self.starts, self.more) }
     }
+
+    fn count_rows(&self, segment: &Segment) -> Result<u64> {
+        Ok(self.rows_of_each(segment)?.iter().map(|it| it.len() as u64).sum())
+    }
 }
 
 impl Batch {
@@ -126,6 +130,28 @@ impl Batch {
         has_slices && !self.partners.is_empty()
     }
 
+    /// Has the last visit count the partners in each cell where a segment has rows that are `away`. Those are read with other
+    /// pairs, so whether an earlier visit met them would depend on which pairs happened to share its batch.
+    pub(super) fn count_last_beside<'a>(
+        &mut self,
+        away: impl Iterator<Item = (&'a Segment, &'a [Range<u32>])>,
+    ) -> Result<()> {
+        let mut are_shared = vec![false; self.cells.starts.len()];
+        for (segment, away) in away.filter(|(_, away)| !away.is_empty()) {
+            for (rows, is_shared) in self.cells.rows_of_each(segment)?.iter().zip(&mut are_shared) {
+                let next = away.get(away.partition_point(|it| it.end <= rows.start));
+                *is_shared |= !rows.is_empty() && next.is_some_and(|it| it.start < rows.end);
+            }
+        }
+        let mut are_shared = are_shared.into_iter();
+        let starts = self.cells.starts.extract_if(.., |_| are_shared.next() == Some(true)).collect();
+        let shared = Cells { starts, more: self.cells.more };
+        for (input, segment) in self.partners.iter() {
+            self.sought.push((*input, shared.count_rows(segment)?));
+        }
+        Ok(())
+    }
+
     pub(super) fn cover(&mut self, input: usize, segment: &Arc<Segment>, pieces: Vec<Piece>) {
         self.covered.push((input, pieces.iter().map(|(rows, _)| rows.len() as u64).sum()));
         self.add(segment, pieces);
@@ -136,8 +162,7 @@ impl Batch {
             for home in &self.home {
                 self.covered.push((*input, segment.rows_of_slice(home)?.len() as u64));
             }
-            self.covered
-                .push((*input, self.cells.rows_of_each(segment)?.iter().map(|it| it.len() as u64).sum()));
+            self.covered.push((*input, self.cells.count_rows(segment)?));
         }
         Ok(())
     }

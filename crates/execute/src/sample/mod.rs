@@ -105,7 +105,12 @@ impl Itinerary {
             if let Some(cells) = strata.cells {
                 let partners = strata.partner_rows.iter().map(|&(_, rows)| rows as usize);
                 for pairs in batches(strata.shares.iter().map(|it| it.rows.len()).chain(partners).sum()) {
-                    read(sample.by_cells(cells, pairs, self.is_labelled)?, choice)?;
+                    let mut batch = sample.by_cells(cells, pairs, self.is_labelled)?;
+                    if choice.is_some() && batch.counts_partners() {
+                        batch
+                            .count_last_beside(strata.shares.iter().map(|it| (&*it.segment, &it.away[..])))?;
+                    }
+                    read(batch, choice)?;
                 }
                 continue;
             }
