@@ -23,3 +23,9 @@ Only gaps that have been passed count. Undoing a load that had bridged a jump br
 A restore let the held rows expire (TC02), so a backup has the day that each retention counts from.
 
 Three stray days in a first load still emptied it, so the first reckoning begins a fifth of the days back. Beginning at the middle would hold back a table of two old days and today.
+
+Twenty stray days beside thirty real ones did too. The first reckoning now judges each gap by what follows it: fewer days than precede it, or under a fifth of the rows, are in doubt,
+unless they are more days than the gap has. That also ends the holds at a short pause long ago. **No rule can go further.** A table of 30 old days and 30 recent ones, with as many rows on each,
+is the very table for which an admin sets a retention, and that expiry must run unasked. Wrong dates give the same bytes.
+
+A restore confirmed a jump whose earlier rows were away (LC01), since a backup has only the day. Now a `newest_day` that precedes all of a table's rows confirms none of them.

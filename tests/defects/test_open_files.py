@@ -5,10 +5,8 @@ import json
 import pandas
 import pyarrow as pa
 import pytest
-from harness import eventually
 from sources import accepts, refusal, types, value, write
 from test_remnants import StillOpen
-from test_retention import DAYS
 
 pytestmark = pytest.mark.xfail(strict=True, raises=StillOpen)
 
@@ -103,11 +101,3 @@ def test_W07_an_evenly_spaced_index_of_pandas_is_a_column(cluster, tmp_path):
     pandas.DataFrame({"kg": [5, 6, 7]}, pandas.RangeIndex(2024, 2027, name="year")).to_parquet(tmp_path / "a.parquet")
     if accepts(cluster, "load", "t", tmp_path / "a.parquet"):
         demand("year" in types(cluster, "t"))
-
-
-def test_TC03_many_stray_days_in_a_first_load_expire_no_real_rows(cluster):
-    """A row that is due by any reckoning shows when the retention has run."""
-    cluster.load("t", f"{DAYS.format(-1, 30)} UNION ALL {DAYS.format(1500, 1520)}", "--time-column day")
-    cluster.sql("ALTER TABLE t SET (retention = '29 days')")
-    eventually(lambda: not value(cluster, "SELECT COUNT(*) FROM t WHERE id = -1"), seconds=120)
-    demand(value(cluster, "SELECT COUNT(*) FROM t WHERE id < 30") == 30)

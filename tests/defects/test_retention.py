@@ -131,9 +131,34 @@ def test_a_limit_for_all_users_does_not_stop_the_clusters_own_work(up):
     eventually(lambda: ids(cluster, "t") == [*range(1, 31)])
 
 
-def test_TC03_three_stray_days_in_a_first_load_expire_no_real_rows(cluster):
+@pytest.mark.parametrize(("rows_a_day", "stray_days"), [(1, 3), (1, 20), (100, 200)])
+def test_TC03_stray_days_in_a_first_load_expire_no_real_rows(cluster, rows_a_day, stray_days):
     """A row that is due by any reckoning shows when the retention has run."""
-    cluster.load("strays", f"{DAYS.format(-1, 30)} UNION ALL {DAYS.format(1500, 1503)}", "--time-column day")
-    cluster.sql("ALTER TABLE strays SET (retention = '29 days')")
-    eventually(lambda: -1 not in ids(cluster, "strays"), seconds=120)
-    assert ids(cluster, "strays")[:30] == list(range(30))
+    rows = f"{DAYS.format(-1, 30)}, range({rows_a_day}) UNION ALL {DAYS.format(1500, 1500 + stray_days)}"
+    cluster.load(table := f"strays_{stray_days}", rows, "--time-column day")
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '29 days')")
+    eventually(lambda: -1 not in ids(cluster, table), seconds=120)
+    assert cluster.sql(f"SELECT COUNT(*) FROM {table} WHERE id < 30") == [[30 * rows_a_day]]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_LC01_a_jump_whose_earlier_rows_are_away_is_held_through_a_restore(up, tmp_path, is_restored):
+    cluster = up("--workers 1")
+    with_retention(cluster, "t")
+    cluster.load("t", DAYS.format(700, 710))
+    eventually(lambda: jump(cluster, "t"))
+    cluster.sql("DELETE FROM t WHERE id < 100")
+    if is_restored:
+        cluster.run("backup", tmp_path / "backup")
+        cluster.sql("DROP TABLE t")
+        cluster.run("restore", tmp_path / "backup", "t")
+
+    def await_a_pass(witness):
+        with_retention(cluster, witness)
+        cluster.load(witness, DAYS.format(30, 31))
+        eventually(lambda: 0 not in ids(cluster, witness))
+
+    await_a_pass("u")
+    cluster.load("t", DAYS.format(0, 30))
+    await_a_pass("v")
+    assert ids(cluster, "t") == [*range(30), *range(700, 710)]

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use arrow_schema::SchemaRef;
+use arrow_schema::{DataType, SchemaRef};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo};
 use imbl::OrdMap;
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
 use crate::{Access, Definition, Holder, Projection, Provenance, Replicas, Segments, View, Viewpoint};
+
+const MICROSECONDS_IN_DAY: i64 = 86_400_000_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -237,6 +239,15 @@ impl Table {
     pub fn definition(&self) -> Definition {
         let (name, schema) = (self.name.clone(), self.schema.clone());
         Definition { name, schema, shard_key: self.shard_key, time_column: self.time_column }
+    }
+
+    /// The first and the last day on which a segment of it has a row, counted from 1970.
+    pub fn days_of(&self, stored: &Stored) -> Option<(i64, i64)> {
+        let at = self.time_column?;
+        let is_date = *self.schema.field(at).data_type() == DataType::Date32;
+        let units = if is_date { 1 } else { MICROSECONDS_IN_DAY };
+        let (first, last) = stored.info.columns.of(at).range?;
+        Some((first.div_euclid(units), last.div_euclid(units)))
     }
 
     pub fn rows(&self) -> u64 {

@@ -16,9 +16,21 @@ pub(super) fn free_gap(days_kept: i64) -> i64 {
     days_kept.clamp(1, WEEK)
 }
 
-/// Where a table's first reckoning begins. The last fifth of its `days` may be strays.
-pub(super) fn first_day(days: &[i64]) -> Option<i64> {
-    days.iter().nth_back(days.len() / 5).copied()
+/// Where a table's first reckoning begins: before the first gap that strays may follow. `days` are in order, each with its
+/// number of rows. They came together, so only their share tells strays from a table's newer part.
+pub(super) fn first_day(days: &[(i64, i64)], days_kept: i64) -> Option<i64> {
+    let all_rows: i64 = days.iter().map(|(_, rows)| rows).sum();
+    let mut rows_after = all_rows;
+    for (days_before, (&(day, rows), &(next, _))) in (1..).zip(days.iter().tuple_windows()) {
+        rows_after -= rows;
+        let days_after = days.len() as i64 - days_before;
+        // A feed that has since run for longer than it paused has shown itself to be real.
+        let is_long = next - day > free_gap(days_kept).max(days_after);
+        if is_long && (days_after < days_before || rows_after < all_rows / 5) {
+            return Some(day);
+        }
+    }
+    days.last().map(|(day, _)| *day)
 }
 
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
@@ -62,6 +74,22 @@ mod tests {
         let weekdays =
             Reckoning { day: 19, earlier: vec![4, 5, 8, 9, 10, 11, 12, 15, 16, 17, 18], jumped_to: None };
         assert_eq!(follow(&weekdays, &[18, 19, 22], 1).day, 22);
+    }
+
+    #[test]
+    fn a_first_reckoning_begins_before_the_lesser_part_of_a_table() {
+        let first = |parts: &[(std::ops::Range<i64>, i64)]| {
+            let days = parts.iter().flat_map(|(days, rows)| days.clone().map(|day| (day, *rows)));
+            first_day(&days.collect_vec(), 30).unwrap()
+        };
+        assert_eq!(first(&[(0..30, 1), (1500..1529, 1)]), 29);
+        assert_eq!(first(&[(0..30, 1), (1500..1501, 9000)]), 29);
+        assert_eq!(first(&[(0..30, 900), (1500..2500, 1)]), 29);
+        assert_eq!(first(&[(0..1, 900), (1500..1501, 1)]), 0);
+        assert_eq!(first(&[(0..1, 5), (900..930, 9), (1500..1503, 1)]), 929);
+        assert_eq!(first(&[(0..1, 200), (1500..1600, 1)]), 1599);
+        assert_eq!(first(&[(0..30, 1), (1500..1530, 1)]), 1529);
+        assert_eq!(first(&[(0..900, 1), (914..950, 1)]), 949);
     }
 
     #[test]

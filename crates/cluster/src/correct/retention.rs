@@ -57,14 +57,6 @@ struct Found {
     followed: Option<(Reckoning, u64, Instant)>,
 }
 
-/// The first and the last day on which a segment has a row.
-fn days_of(stored: &Stored, table: &Table) -> Option<(i64, i64)> {
-    let at = table.time_column?;
-    let units = if *table.schema.field(at).data_type() == DataType::Date32 { 1 } else { MICROSECONDS_IN_DAY };
-    let (first, last) = stored.info.columns.of(at).range?;
-    Some((first.div_euclid(units), last.div_euclid(units)))
-}
-
 impl Expiry {
     fn of(table: &Table, today: i64) -> Option<Self> {
         Self::under(table.retention.clone()?, table, today)
@@ -74,7 +66,7 @@ impl Expiry {
         let column = table.schema.field(table.time_column?);
         let (mut known, mut unsure) = (None, Vec::new());
         for stored in table.segments.iter() {
-            let Some((first, last)) = days_of(stored, table) else { continue };
+            let Some((first, last)) = table.days_of(stored) else { continue };
             known = known.max([last, first].into_iter().find(|day| *day <= today));
             if first < today && today < last {
                 unsure.push(stored.info.id);
@@ -166,6 +158,7 @@ impl Coordinator {
             _ => {
                 let began = Instant::now();
                 let days = self.days_with_rows(snapshot, table, expiry, None).await?;
+                let days = Vec::from_iter(days.into_iter().map(|(day, _)| day));
                 let followed = jumps::follow(&last, &days, expiry.days_kept());
                 found.followed =
                     Some((followed.clone(), table.last_loads[0], began + REST * began.elapsed()));
@@ -200,7 +193,8 @@ impl Coordinator {
                 && let Some(expiry) = Expiry::under(expiry.retention.clone(), then, expiry.today)
                 && expiry.known.is_some()
             {
-                return Ok(jumps::first_day(&self.days_with_rows(&snapshot, then, &expiry, None).await?));
+                let days = self.days_with_rows(&snapshot, then, &expiry, None).await?;
+                return Ok(jumps::first_day(&days, expiry.days_kept()));
             }
         }
         Ok(None)
@@ -211,23 +205,23 @@ impl Coordinator {
         if expiry.unsure.is_empty() {
             return Ok(expiry.known);
         }
-        Ok(self.days_with_rows(snapshot, table, expiry, expiry.known).await?.pop())
+        Ok(self.days_with_rows(snapshot, table, expiry, expiry.known).await?.pop().map(|(day, _)| day))
     }
 
-    /// In order, up to today.
+    /// In order, up to today, each with its number of rows.
     async fn days_with_rows(
         &self,
         snapshot: &Snapshot,
         table: &Table,
         expiry: &Expiry,
         since: Option<i64>,
-    ) -> Result<Vec<i64>> {
+    ) -> Result<Vec<(i64, i64)>> {
         let Expiry { column, today, .. } = expiry;
         let Some(tomorrow) = date_literal(today + 1) else { return Ok(Vec::new()) };
         let since = since.and_then(date_literal).map(|day| format!(" AND {column} >= {day}"));
         let (name, since) = (quoted(&table.name), since.unwrap_or_default());
         let sql = format!(
-            "SELECT DISTINCT CAST({column} AS DATE) FROM {name} WHERE {column} < {tomorrow}{since} ORDER BY 1"
+            "SELECT CAST({column} AS DATE), COUNT(*) FROM {name} WHERE {column} < {tomorrow}{since} GROUP BY 1 ORDER BY 1"
         );
         let plan = ballpark_plan::plan_exactly(&sql, snapshot, "it is for a retention")?;
         let progress = watch::Sender::default();
@@ -235,7 +229,9 @@ impl Coordinator {
         let rows = timeout(READ_WITHIN, reading).await;
         let rows = rows.map_err(|_| Error::transient("timeout", "its days could not be read"))??;
         let days = arrow::compute::cast(rows.column(0), &DataType::Int64)?;
-        Ok(days.as_primitive::<Int64Type>().iter().flatten().collect())
+        let [days, counts] =
+            [&days, rows.column(1)].map(|it| it.as_primitive::<Int64Type>().iter().flatten());
+        Ok(days.zip(counts).collect())
     }
 
     /// The reckoning from before a load, if only the load's days may have led that on to the day of a later expiry.
@@ -254,7 +250,7 @@ impl Coordinator {
         let rule = Expiry::under(table.retention.clone()?, old, day - 1)?;
         let first = rule.known.map(|day| Reckoning { day, ..Reckoning::default() });
         let from = before.reckonings.get(&table.id).cloned().or(first)?;
-        let mut spans = load.loaded.iter().filter_map(|&id| days_of(&*history.last_seen(id)?, table));
+        let mut spans = load.loaded.iter().filter_map(|&id| table.days_of(&*history.last_seen(id)?));
         let is_between = |(first, last)| first < day && from.day < last;
         (day - from.day > jumps::free_gap(rule.days_kept()) && spans.any(is_between)).then_some(from)
     }
@@ -267,7 +263,7 @@ impl Coordinator {
             return Ok(false);
         };
         let spans_it =
-            |stored: &&Arc<Stored>| days_of(stored, table).is_some_and(|(a, b)| (a..=b).contains(&day));
+            |stored: &&Arc<Stored>| table.days_of(stored).is_some_and(|(a, b)| (a..=b).contains(&day));
         let table =
             Table { segments: table.segments.iter().filter(spans_it).cloned().collect(), ..table.clone() };
         let column = quoted(table.schema.field(at).name());
