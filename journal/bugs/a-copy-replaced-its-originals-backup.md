@@ -15,3 +15,7 @@
 **Who tried to break it.** A tester who did not write it backed up into one folder through two coordinators, after a rolling restart, a kill, checkpoints, an upgrade
 and the loss of the catalog, on both catalogs. None was refused. A copy of a cluster with the embedded catalog was, and so was the original in a folder that the copy
 had written last.
+
+**A backup from before they parted (W04).** A backup now lists when each node's folder was made, which `cp`, `rsync` and `tar` cannot carry over. If no folder is the same as in the earlier backup, it is refused until it is given `--moved`.
+Replacing nodes one by one between backups needs no flag. Addresses and host names were weighed, but containers change those at every start. A clone of whole disks has every byte and time of its original, so nothing in it can tell.
+The test is `test_W04_*` in tests/defects/test_backups.py. A backup asks each node once more.

@@ -13,3 +13,6 @@
 **Cost.** The coordinator holds the record several times over while it restores it. The limit is four times as high, and not gone.
 
 **Who tried to break it.** A second engineer, who did not write it, only ran the test, twice, with an unoptimised build. On six idle cores it passed; with other clusters on them the restore failed as not yet safe on the catalog's witnesses, and the cause was not shown. On an optimised build and three busy cores, the whole test took 21 s, three times of three.
+
+**The limit is gone (W03).** A record of over 16 MiB is sent in pieces to a staging table, as a long load's parts are, and is published with the rows in one step. So a restore has no limit of its own, and
+that test now takes this way. What bounds a record is the size of the whole catalog (W47). Sending the pieces to the table itself was weighed: a `sync` between them would load files again.

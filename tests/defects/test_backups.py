@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import threading
@@ -10,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BINARY, eventually
+from harness import BINARY, Cluster, eventually
 from test_replacements import run_worker
 
 SMALL = "--workers 1 --partitions 1"
@@ -203,3 +204,22 @@ def test_a_resumed_restore_keeps_a_changed_retention_and_the_readers_of_views(up
     other.run("restore", folder)
     assert other.sql("DESCRIBE visits") == described
     assert other.sql("SELECT n FROM shared", token=other.tokens["reader"]) == [[1]]
+
+
+def test_W04_a_copy_of_a_cluster_does_not_replace_a_backup_from_before_they_parted(up, tmp_path):
+    original = up("--workers 2")
+    original.sql("CREATE TABLE payments AS SELECT 1 AS id")
+    original.run("backup", folder := tmp_path / "backup")
+    if subprocess.check_output(["stat", "--format=%W", original.folder]).strip() == b"0":
+        pytest.skip("this file system does not know when a folder was made")
+    original.manage("down")
+    shutil.copytree(original.folder, tmp_path / "copy", symlinks=True)
+    copy = Cluster(tmp_path / "copy", "")
+    try:
+        copy.sql("ALTER TABLE payments RENAME TO scratch")
+        assert "--moved" in copy.run("backup", folder, check=False).stderr
+        assert '"payments"' in (folder / "backup.json").read_text()
+        copy.run("backup", folder, "--moved")
+        copy.run("backup", folder)
+    finally:
+        copy.down()

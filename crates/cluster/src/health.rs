@@ -3,14 +3,13 @@
 //! A new machine often gets the address of the one that it replaces, so an answer from an address says nothing of a node.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
-use crate::copies::with;
 use crate::disk::{Disk, PROBE_EVERY};
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +22,8 @@ pub(crate) struct AskHealth {
 pub struct Health {
     name: String,
     pub disk_fault: Option<Error>,
+    /// When the node's folder was made, if its file system knows. No copy of the folder has the same.
+    pub(crate) folder_made: Option<SystemTime>,
 }
 
 impl Request for AskHealth {
@@ -31,9 +32,11 @@ impl Request for AskHealth {
 }
 
 pub(crate) fn routes(router: Router, disk: &Arc<Disk>) -> Router {
-    router.call(with(disk, |disk, AskHealth { age }| async move {
-        Ok(Health { name: disk.node.clone(), disk_fault: disk.fault(age).await })
-    }))
+    let (disk, folder_made) = (disk.clone(), disk.dir.metadata().and_then(|it| it.created()).ok());
+    router.call(move |AskHealth { age }| {
+        let disk = disk.clone();
+        async move { Ok(Health { name: disk.node.clone(), disk_fault: disk.fault(age).await, folder_made }) }
+    })
 }
 
 pub(crate) fn not_at_its_address(name: &str) -> Error {

@@ -23,7 +23,7 @@ use ballpark_catalog::{
     staging_name,
 };
 use ballpark_cluster::{
-    BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore, require_history_columns,
+    BackedUpTable, Backup, FormerLoads, Publish, ReceiptsToRestore, ViewsToRestore, require_history_columns,
 };
 use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
@@ -31,6 +31,7 @@ use ballpark_storage::{SegmentId, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
+use itertools::Itertools;
 use reqwest::Method;
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,10 +46,12 @@ const CHECKSUM: &str = "checksum";
 const LOCK_FILE: &str = "backup.lock";
 /// They make one entry of the catalog.
 const RECEIPTS_AT_ONCE: usize = 10_000;
+/// So do as many bytes of the names and versions of a table's files.
+const RECORD_BYTES_AT_ONCE: usize = 16 << 20;
 const DOWNLOADS_AT_ONCE: usize = 4;
 const DOWNLOAD_WITHIN: Duration = Duration::from_secs(300);
 
-pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
+pub async fn back_up(client: &Client, dir: &Path, has_moved: bool) -> Result<()> {
     if dir.join("cluster-id").exists() {
         return Err(Error::user(
             "bad_request",
@@ -74,6 +77,12 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
                 "other_cluster",
                 format!("{} has {what}; choose another", dir.display()),
             ));
+        }
+        if !has_moved && earlier.as_ref().is_some_and(|earlier| backup.is_elsewhere_than(earlier)) {
+            let what =
+                "a backup from when every node had another folder, so this may be a copy of that cluster";
+            let advice = "give a copy a folder of its own, or add --moved if the cluster itself has moved";
+            return Err(Error::user("other_cluster", format!("{} has {what}; {advice}", dir.display())));
         }
         let ids = all_segment_ids([&backup])?;
         // What a backup that failed has left may be all that fills the disk.
@@ -445,8 +454,11 @@ fn is_broken(error: &Error) -> bool {
 
 async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -> Result<()> {
     let load = Load { table: table.into(), staging: Some(key.into()), ..Load::default() };
-    let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
-    client.load(&load, no_rows).await.map(drop)
+    client.load(&load, || Ok(no_rows(schema.clone()))).await.map(drop)
+}
+
+fn no_rows(schema: SchemaRef) -> Source {
+    Source { schema, batches: Box::new(std::iter::empty()) }
 }
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
@@ -491,10 +503,10 @@ async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Res
         since: Some(client.sources(&definition.name, None).await?.snapshot),
         shard_key: name_of(definition.shard_key),
         time_column: name_of(definition.time_column),
-        load_id: Some(load_id),
+        load_id: Some(load_id.clone()),
         ..Load::default()
     };
-    let source = || {
+    let source = |files: &BTreeMap<String, String>| {
         let (dir, schema) = (dir.to_owned(), definition.schema.clone());
         let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
             match Store::peek(&dir, id) {
@@ -502,9 +514,36 @@ async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Res
                 Err(error) => Box::new(std::iter::once(Err(error))),
             }
         });
-        Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
+        Ok(Source { schema: naming_files(&definition.schema, files), batches: Box::new(batches) })
     };
-    Ok(client.load(&load, source).await?.rows)
+    let pieces = pieces_of(&table.files);
+    if pieces.len() <= 1 {
+        return Ok(client.load(&load, || source(&table.files)).await?.rows);
+    }
+    // As in a long load, the parts gather in a staging table, so the rows and their record still arrive together.
+    let key = format!("{:012x}", xxh3_64(format!("{:?}", (&load_id, &table.segments)).as_bytes()) >> 16);
+    let part = |number: usize| Load {
+        staging: Some(key.clone()),
+        load_id: Some(format!("{load_id} {number}")),
+        ..load.clone()
+    };
+    client.load(&part(0), || source(&BTreeMap::new())).await?;
+    for (number, files) in (1..).zip(pieces) {
+        client.load(&part(number), || Ok(no_rows(naming_files(&definition.schema, &files)))).await?;
+    }
+    let digest = client.sources(&staging_name(&definition.name, &key), None).await?.provenance.digest;
+    let Load { table_id, since, .. } = load;
+    let publish = Publish { staging: key, digest, table_id, since, load_id, ..Publish::default() };
+    Ok(client.publish(&definition.name, &publish).await?.rows)
+}
+
+fn pieces_of(files: &BTreeMap<String, String>) -> Vec<BTreeMap<String, String>> {
+    let mut bytes = 0;
+    let pieces = files.clone().into_iter().chunk_by(|(name, version)| {
+        bytes += name.len() + version.len();
+        bytes / RECORD_BYTES_AT_ONCE
+    });
+    pieces.into_iter().map(|(_, files)| files.collect()).collect()
 }
 
 async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {

@@ -81,6 +81,9 @@ pub enum Command {
     Backup {
         #[arg(value_parser = local_folder)]
         dir: PathBuf,
+        /// Replace the folder's backup though every node's data has since been moved to another folder. Not for a copy of a cluster
+        #[arg(long)]
+        moved: bool,
     },
     /// Load the tables of a backup: those named, or all
     Restore {
@@ -139,7 +142,7 @@ impl Command {
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
-            Self::Backup { dir } => backup::back_up(&announced_client()?, &dir).await,
+            Self::Backup { dir, moved } => backup::back_up(&announced_client()?, &dir, moved).await,
             Self::Restore { dir, tables, without_load_ids } => {
                 backup::restore(&announced_client()?, &dir, &tables, without_load_ids).await
             }

@@ -17,7 +17,7 @@ use crate::correct::Besides;
 use crate::{Caller, Cancellation, Coordinator, Role};
 
 /// With `replacing` misspelt, it would add rows to those that they were to replace.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Publish {
     /// The key of the staging table.

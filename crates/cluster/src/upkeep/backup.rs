@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
@@ -11,6 +12,7 @@ use ballpark_catalog::{
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
+use futures::future::join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,9 @@ pub struct Backup {
     /// The last version that the catalog could not have lost since. Older backups do not say.
     #[serde(default)]
     pub witnessed: Option<u64>,
+    /// When the folder was made of each node that answered, in nanoseconds after 1970. Older backups do not say.
+    #[serde(default)]
+    pub folders: BTreeSet<String>,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
@@ -99,14 +104,19 @@ impl Backup {
     pub const LIST_FILE: &str = "backup.json";
     pub const FORMAT: u32 = 9;
 
-    /// Whether the load with this id restores a table. A command that sends no receipts uses the bare prefix, and is refused.
-    pub fn is_restored_by(load_id: &str) -> Result<bool> {
+    /// A restore that sends no receipts has the bare prefix as its load's id.
+    pub fn require_receipts(load_id: &str) -> Result<()> {
         if load_id == Self::LOAD_ID {
             let message = "this `ballpark restore` is of an earlier release, and would leave out the ids of the loads, so that \
                            one that is sent again would count twice; restore with the cluster's own release";
             return Err(Error::user("bad_request", message));
         }
-        Ok(load_id.starts_with(Self::LOAD_ID))
+        Ok(())
+    }
+
+    /// Whether no node runs in a folder of that one's. Nothing tells whether the cluster has moved, or this is a copy of it.
+    pub fn is_elsewhere_than(&self, earlier: &Self) -> bool {
+        !self.folders.is_empty() && !earlier.folders.is_empty() && self.folders.is_disjoint(&earlier.folders)
     }
 
     /// Whether all that had been acknowledged by that one's snapshot is in this one's past.
@@ -253,12 +263,22 @@ fn reached_by(views: &BTreeMap<String, String>) -> Vec<(&String, BTreeSet<String
 impl Coordinator {
     pub async fn backup(&self, caller: &Caller) -> Result<Backup> {
         self.snapshot_to_read(false).await?;
+        let folders = self.folders().await;
         let known = self.catalog.known();
         let changed = self.plan_aside(caller, move || Ok(ballpark_sql::changed_views(&known))).await?;
         let backup = self.listed(changed, caller);
         // A version that the catalog loses would make this cluster seem another to the next backup.
         self.offer_to_witnesses(backup.snapshot).await;
-        Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), ..backup })
+        Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), folders, ..backup })
+    }
+
+    async fn folders(&self) -> BTreeSet<String> {
+        let now = self.catalog.known();
+        let nodes = now.workers.iter().map(|(name, it)| (name, &it.address)).chain(&*now.coordinators);
+        let answers =
+            join_all(nodes.map(|(name, address)| self.health_of(name, address)).collect_vec()).await;
+        let made = answers.into_iter().filter_map(|it| it.ok()?.folder_made?.duration_since(UNIX_EPOCH).ok());
+        made.map(|it| it.as_nanos().to_string()).collect()
     }
 
     fn listed(&self, changed_views: BTreeSet<String>, caller: &Caller) -> Backup {
@@ -293,6 +313,7 @@ impl Coordinator {
             cluster,
             snapshot: snapshot.version,
             witnessed: None,
+            folders: BTreeSet::new(),
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
             views: snapshot

@@ -18,8 +18,6 @@ use crate::http::STALL;
 use crate::ipc::{self, Decoder, malformed};
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
-/// A restore's schema names all the files that its table was ever loaded from.
-const MAX_RESTORED_SCHEMA_BYTES: usize = 1 << 30;
 const CONTINUATION: [u8; 4] = [0xff; 4];
 
 pub struct Reader {
@@ -33,15 +31,14 @@ impl Reader {
         Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), decoder: Decoder::default() }
     }
 
-    pub async fn schema(&mut self, is_restore: bool) -> Result<SchemaRef> {
-        let most = if is_restore { MAX_RESTORED_SCHEMA_BYTES } else { MAX_MESSAGE_BYTES };
-        let (metadata, _) = self.message(most).await?.ok_or_else(|| malformed("it has no schema"))?;
+    pub async fn schema(&mut self) -> Result<SchemaRef> {
+        let (metadata, _) = self.message().await?.ok_or_else(|| malformed("it has no schema"))?;
         ipc::schema(&metadata)
     }
 
     /// `None` only at the end-of-stream marker, with nothing after it.
     pub async fn batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
-        while let Some((metadata, body)) = self.message(MAX_MESSAGE_BYTES).await? {
+        while let Some((metadata, body)) = self.message().await? {
             if let Some(batch) = self.decoder.batch(schema, &metadata, &body)? {
                 return Ok(Some(batch));
             }
@@ -53,9 +50,9 @@ impl Reader {
         }
     }
 
-    /// The next message's metadata and body, each of at most so many bytes.
-    async fn message(&mut self, most: usize) -> Result<Option<(Buffer, Buffer)>> {
-        let prefix = self.take(8, most).await?;
+    /// The next message's metadata and body.
+    async fn message(&mut self) -> Result<Option<(Buffer, Buffer)>> {
+        let prefix = self.take(8).await?;
         let (marker, length) = prefix.split_at(4);
         if marker != CONTINUATION {
             return Err(malformed("a message does not begin with the continuation marker"));
@@ -64,15 +61,15 @@ impl Reader {
         if length == 0 {
             return Ok(None);
         }
-        let metadata = self.take(length as usize, most).await?;
+        let metadata = self.take(length as usize).await?;
         let length = ipc::message(&metadata)?.bodyLength();
-        let body = self.take(usize::try_from(length).map_err(malformed)?, most).await?;
+        let body = self.take(usize::try_from(length).map_err(malformed)?).await?;
         Ok(Some((metadata, body)))
     }
 
-    async fn take(&mut self, length: usize, most: usize) -> Result<Buffer> {
-        if length > most {
-            let limit = most >> 20;
+    async fn take(&mut self, length: usize) -> Result<Buffer> {
+        if length > MAX_MESSAGE_BYTES {
+            let limit = MAX_MESSAGE_BYTES >> 20;
             return Err(Error::user(
                 "too_large",
                 format!("a batch is over {limit} MiB; send smaller batches"),
@@ -121,7 +118,7 @@ mod tests {
     async fn rows(bytes: &[u8]) -> Result<usize> {
         let chunks: Vec<Result<_>> = bytes.chunks(7).map(|chunk| Ok(chunk.to_vec())).collect();
         let mut reader = Reader::new(Body::from_stream(futures::stream::iter(chunks)));
-        let schema = reader.schema(false).await?;
+        let schema = reader.schema().await?;
         let mut rows = 0;
         while let Some(batch) = reader.batch(&schema).await? {
             rows += batch.num_rows();

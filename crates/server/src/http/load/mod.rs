@@ -104,8 +104,8 @@ async fn load(
     let reading = async {
         caller.require(Role::Loader, "load")?;
         let request = request(table.clone(), options)?;
-        let restores = request.load_id.as_deref().map_or(Ok(false), Backup::is_restored_by)?;
-        let schema = reader.schema(restores && caller.role == Role::Admin).await?;
+        request.load_id.as_deref().map_or(Ok(()), Backup::require_receipts)?;
+        let schema = reader.schema().await?;
         let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
         let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
         Ok(LoadRequest { schema, files: files.unwrap_or_default(), ..request })
