@@ -158,6 +158,7 @@ impl Coordinator {
         if let Err(error) = self.history_log.write() {
             tracing::warn!(%error, "the last of the history of queries is lost");
         }
+        self.history_log.sync();
         ended
     }
 

@@ -14,6 +14,7 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::history;
 use crate::disk::Disk;
 use crate::{clock, copies, correct, exact, health, load, membership, projection, query, task, witness};
 
@@ -110,6 +111,7 @@ impl WorkerNode {
         router = correct::worker_routes(router, self);
         router = projection::worker_routes(router, self);
         router = witness::routes(router, self);
+        router = history::worker_routes(router, self);
         router = clock::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);

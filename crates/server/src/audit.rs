@@ -27,6 +27,7 @@ impl Gateway {
             client: caller.address.clone(),
             ..HistoryEntry::new(&caller.name, action, statement)
         };
+        self.coordinator.record_beginning(entry.clone());
         Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry, unfinished: None }
     }
 }
