@@ -16,4 +16,4 @@ Summing every file on a thread of its own took two fifths more processor time wh
 **A first attempt refused too much.** Of 2,000 random tables with values such as `total` and `sum` beside small numbers, it refused 47 that had loaded. So a word that its group has too is a value,
 and a bare label with a number before it needs every amount to add up.
 A second model tester found orders with no customer refused, at prices such as 100, 100 and 200 (FC02). Small multiples of one price are no evidence, and nor is one equal amount.
-One rule over the whole file, whether most such rows add up, is still to be tried. It might also find what ROLLUP writes, and the subtotals that follow a missed one.
+Rows with no label have since got [one rule over the whole file](subtotals-with-no-label-loaded-as-data.md).

@@ -39,31 +39,6 @@ def demand(is_right):
         raise StillOpen
 
 
-SHEETS = {
-    "FC01_small_group": (
-        "carrier,lane,kg\nA,x,120\nA,y,35\nA,,155\nB,x,41\nB,y,7\nB,,48\nC,x,300\nC,y,72\nC,,372\n,,575\n",
-        575,
-    ),
-    "FC01_group_of_one": (
-        "carrier,lane,kg\nB,x,410\nB,,410\nA,x,120\nA,y,35\nA,,155\nC,x,300\nC,y,72\nC,,372\n,,937\n",
-        937,
-    ),
-    "FC07_numeric_keys": (
-        "year,month,kg\n2025,1,120\n2025,2,35\n2025,,155\n2026,1,410\n2026,2,72\n2026,,482\n,,637\n",
-        637,
-    ),
-    "FC07_null": ("carrier,lane,kg\nA,x,120\nA,y,35\nA,NULL,155\nB,x,410\nB,y,72\nB,NULL,482\nNULL,NULL,637\n", 637),
-    "FC07_average": ("carrier,lane,kg,avg\nA,x,120,3\nA,y,35,5\nA,,155,4\nB,x,410,3\nB,y,72,5\nB,,482,4\n", 637),
-}
-
-
-@pytest.mark.parametrize("sheet", SHEETS)
-def test_subtotals_do_not_load_as_data(cluster, loads, sheet):
-    text, wanted = SHEETS[sheet]
-    if loads(text) or loads(text, "--totals", "skip"):
-        demand(value(cluster, "SELECT SUM(kg) FROM t") == wanted)
-
-
 def test_FC03_a_columns_currency_outlasts_its_renaming(cluster, loads):
     assert loads("k,p\na,$5\n") and not loads("k,p\nc,€9\n")
     cluster.sql("ALTER TABLE t RENAME COLUMN p TO q")

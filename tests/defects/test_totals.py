@@ -1,5 +1,6 @@
 """No row of totals is loaded, no other row is left out, and each that is left out is named."""
 
+import duckdb
 import pytest
 from sources import accepts, refusal, value, write
 
@@ -146,6 +147,7 @@ def test_a_carrier_with_one_amount_that_adds_up_is_not_dropped(cluster):
         "id,refund,eur\n1,total,10\n2,total,10\n3,partial,20\n4,total,15\n",
         "customer,amount\nAnn,100\nBob,150\n,250\nCy,50\n",
         "brand,item,eur\nColgate,Colgate Max,3.99\nColgate,Colgate Total,3.99\nElmex,Gel,5\nElmex,Kids,2\n",
+        "city,brand,eur\nParis,Shell,1.81\nParis,Total,1.79\nLyon,Shell,1.8\nLyon,Total,1.8\n",
         "id,eclipse\n1,partial\n2,partial\n3,total\n4,partial\n",
         "eur,refund\n50,partial\n50,total\n70,partial\n50,total\n",
     ],
@@ -153,3 +155,60 @@ def test_a_carrier_with_one_amount_that_adds_up_is_not_dropped(cluster):
 def test_a_word_for_totals_may_be_an_ordinary_value(cluster, text):
     cluster.run("load", "t", "-", input=text)
     assert value(cluster, "SELECT COUNT(*) FROM t") == 4
+
+
+UNLABELLED = {
+    "FC01_small_group": (
+        "carrier,lane,kg\nA,x,120\nA,y,35\nA,,155\nB,x,41\nB,y,7\nB,,48\nC,x,300\nC,y,72\nC,,372\n,,575\n",
+        575,
+    ),
+    "FC01_group_of_one": (
+        "carrier,lane,kg\nB,x,410\nB,,410\nA,x,120\nA,y,35\nA,,155\nC,x,300\nC,y,72\nC,,372\n,,937\n",
+        937,
+    ),
+    "FC07_numeric_keys": (
+        "year,month,kg\n2025,1,120\n2025,2,35\n2025,,155\n2026,1,410\n2026,2,72\n2026,,482\n,,637\n",
+        637,
+    ),
+    "FC07_null": ("carrier,lane,kg\nA,x,120\nA,y,35\nA,NULL,155\nB,x,410\nB,y,72\nB,NULL,482\nNULL,NULL,637\n", 637),
+    "FC07_average": ("carrier,lane,kg,avg\nA,x,120,3\nA,y,35,5\nA,,155,4\nB,x,410,3\nB,y,72,5\nB,,482,4\n", 637),
+    "W14_tiny": ("carrier,lane,kg\nA,x,1\nA,y,2\nA,,3\nB,x,4\nB,y,1\nB,,5\n,,8\n", 8),
+    "no keys": ("carrier,kg\nA,12\nA,7\n,19\nB,30\n,30\nC,4\nC,9\n,13\nGrand Total,62\n", 62),
+    "a key that is NULL": (
+        "carrier,lane,kg\nA,x,120\nA,,35\nA,,155\nB,x,410\nB,y,72\nB,,482\nC,,9\nC,,9\n,,646\n",
+        646,
+    ),
+    "in no order": ("carrier,lane,kg\n,,637\nB,y,72\nA,x,120\nB,,410\nA,y,35\nB,,482\nA,,155\n", 637),
+    "amounts first": ("kg,carrier,lane\n120,A,x\n35,A,y\n155,A,\n410,B,x\n72,B,y\n482,B,\n637,,\n", 637),
+    "outline": ("carrier,lane,kg\nA,,156\n,x,121\n,y,35\nB,,482\n,x,410\n,y,72\nC,,9\n,x,9\n", 647),
+    "one lacks its subtotal": ("carrier,lane,kg\nB,x,410\nA,x,121\nA,y,35\nA,,156\nC,x,300\nC,y,72\nC,,372\n", 938),
+    "decimal commas": ("carrier;lane;kg\nA;x;1.200,5\nA;y;3,25\nA;;1.203,75\nB;x;4,25\nB;;4,25\n", 1208),
+    "Suma": ("carrier,kg\nA,12\nB,35\nSuma,47\n", 47),
+    "means": ("carrier,kg\nA,12.5\nB,35.5\nAll,20.166666666666668\n", 48),
+}
+
+
+@pytest.mark.parametrize("sheet", UNLABELLED)
+def test_subtotals_do_not_load_as_data(cluster, sheet):
+    text, wanted = UNLABELLED[sheet]
+    assert "--totals skip" in refusal(cluster, "load", "t", "-", input=text)
+    cluster.run("load", "t", "-", "--totals", "skip", input=text)
+    assert value(cluster, "SELECT SUM(kg) FROM t") == wanted
+
+
+@pytest.mark.parametrize("order", ["a, b", "a NULLS FIRST, b NULLS FIRST", "b IS NULL, hash(a, b)"])
+def test_FC07_a_long_rollup_loads_without_its_subtotals(cluster, tmp_path, order):
+    rows = "(SELECT i // 7 AS a, i % 7 AS b, hash(i) % 90 AS kg FROM range(70000) t(i))"
+    duckdb.sql(
+        f"COPY (SELECT a, b, SUM(kg) AS kg FROM {rows} GROUP BY ROLLUP (a, b) ORDER BY {order}) TO '{tmp_path}/a.csv'"
+    )
+    assert "--totals skip" in refusal(cluster, "load", "t", tmp_path / "a.csv")
+    cluster.run("load", "t", tmp_path / "a.csv", "--totals", "skip")
+    assert cluster.sql("SELECT COUNT(*), COUNT(b) FROM t") == [[70_000, 70_000]]
+
+
+def test_a_subtotal_that_does_not_add_up_is_neither_loaded_nor_dropped(cluster):
+    text = "carrier,lane,kg\nA,x,121\nA,y,35\nA,,156\nB,x,41\nB,y,7\nB,,59\nC,x,301\nC,y,72\nC,,373\n"
+    assert "row 6: it lacks a key" in refusal(cluster, "load", "t", "-", "--totals", "skip", input=text)
+    cluster.run("load", "t", "-", "--totals", "keep", "--where", "lane IS NOT NULL", input=text)
+    assert value(cluster, "SELECT SUM(kg) FROM t") == 577

@@ -2,6 +2,8 @@
 
 #[path = "files/as_saved.rs"]
 mod as_saved;
+#[path = "files/subtotals.rs"]
+mod subtotals;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -116,7 +116,11 @@ impl Iterator for FileReader {
             (batch, self.bytes_read) = match source {
                 Source::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
                 Source::Text(batches) => {
-                    (batches.next().transpose()?, object.position.load(Ordering::Relaxed))
+                    // A search for subtotals reads ahead.
+                    (
+                        batches.next().transpose()?,
+                        object.position.load(Ordering::Relaxed).max(self.bytes_read),
+                    )
                 }
             };
             if batch.is_none() { object.require_unchanged().map(|()| None) } else { Ok(batch) }

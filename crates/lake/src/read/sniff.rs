@@ -40,16 +40,7 @@ pub enum Opened {
 }
 
 pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
-    let raw = start_of(object.reader(0))?;
-    let (stream, is_packed): (Box<dyn Read + Send>, _) = match raw[..] {
-        [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))), true),
-        // The second is a frame to be skipped, with which pzstd begins.
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            (Box::new(zstd::Decoder::new(object.reader(0))?), true)
-        }
-        _ => (Box::new(object.reader(0)), false),
-    };
-    let mut stream = as_utf8(stream, reading.options.text.encoding.as_deref()).map_err(cut_short)?;
+    let (mut stream, is_packed) = unpacked(object, reading)?;
     let text = &start_of(&mut stream)?;
 
     let name = file.name().to_lowercase();
@@ -69,7 +60,9 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
         Format::Csv if text.trim_ascii().is_empty() && (text.len() as u64) < START_BYTES => Ok(Opened::Empty),
         Format::Csv => {
-            let reader = RecordReader::new(rest(), reading)?;
+            let object = object.clone();
+            let reopen = Arc::new(move |reading: &Reading| Ok(buffered(unpacked(&object, reading)?.0)));
+            let reader = RecordReader::new(rest(), reading, reopen)?;
             let is_word = |name: &str| name.chars().all(|it| it.is_alphanumeric() || it == '_');
             let is_claimed = reading.options.format.is_some() || ["csv", "tsv"].contains(&extension);
             match &reader.names[..] {
@@ -81,6 +74,20 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
             }
         }
     }
+}
+
+/// The file as UTF-8, and whether it is compressed.
+fn unpacked(object: &Arc<Object>, reading: &Reading) -> Result<(impl Read + Send + use<>, bool)> {
+    let raw = start_of(object.reader(0))?;
+    let (stream, is_packed): (Box<dyn Read + Send>, _) = match raw[..] {
+        [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))), true),
+        // The second is a frame to be skipped, with which pzstd begins.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            (Box::new(zstd::Decoder::new(object.reader(0))?), true)
+        }
+        _ => (Box::new(object.reader(0)), false),
+    };
+    Ok((as_utf8(stream, reading.options.text.encoding.as_deref()).map_err(cut_short)?, is_packed))
 }
 
 pub fn buffered(stream: impl Read + Send + 'static) -> Text {

@@ -1,5 +1,7 @@
 //! The words by which a sheet marks its rows of totals.
 
+use itertools::Itertools;
+
 use super::records::Rows;
 use super::sums::{MARKS, amount};
 use crate::survey::{is_number_or_date, is_usual_null};
@@ -35,6 +37,24 @@ const WORDS: [&str; 25] = [
 ];
 /// Beyond so many fields, a bare `Total` after the keys of the row above is more likely a value like any other.
 const LABEL_FIELDS: usize = 4;
+const NEAREST_ROWS: usize = 200;
+/// These mark totals only where they add up, since some are also names. pandas calls the margins of a pivot table All.
+const WORDS_FOR_ALL: [&str; 14] = [
+    "All",
+    "ALL",
+    "(all)",
+    "(All)",
+    "Overall",
+    "Suma",
+    "Soma",
+    "Somme",
+    "Insgesamt",
+    "Celkem",
+    "Toplam",
+    "Összesen",
+    "Yhteensä",
+    "Jumlah",
+];
 
 /// By [`pair`] of bytes: whether one of the words starts so, and whether one ends so.
 static EDGES: [(bool, bool); 1 << 10] = {
@@ -58,7 +78,12 @@ const fn pair(first: u8, second: u8) -> usize {
 /// This is asked of every row of every file, so the usual answer takes only a glance at four bytes of each field.
 #[inline]
 pub fn in_last_row(rows: Rows) -> impl Iterator<Item = usize> {
-    let is_label = |cell: &[u8]| match (cell, cell) {
+    rows.last_cells().enumerate().filter(|(_, cell)| has_total_word(cell)).map(|(field, _)| field)
+}
+
+#[inline]
+fn has_total_word(cell: &[u8]) -> bool {
+    match (cell, cell) {
         (&[a, b, ..], &[.., y, z]) if !(a.is_ascii_digit() && z.is_ascii_digit()) => {
             let may_be_label = EDGES[pair(a, b)].0
                 | EDGES[pair(y, z)].1
@@ -67,8 +92,12 @@ pub fn in_last_row(rows: Rows) -> impl Iterator<Item = usize> {
             may_be_label && beside_total_word(cell).is_some()
         }
         _ => false,
-    };
-    rows.last_cells().enumerate().filter(move |(_, cell)| is_label(cell)).map(|(field, _)| field)
+    }
+}
+
+/// Whether it may stand in the place of a key that is summed over. Only sums can show that it does.
+pub fn is_label(cell: &str) -> bool {
+    has_total_word(cell.as_bytes()) || means_all(cell)
 }
 
 /// Whether such a label marks totals whatever they add up to. Its row then has only amounts and the keys of its group, which
@@ -87,15 +116,35 @@ pub fn is_conclusive(rows: Rows, field: usize) -> bool {
         && (0..field).all(|field| is_key_or_blank(field) && !lacks_amount(field))
         && (field + 1..rows.fields).any(is_amount)
         && (field + 1..rows.fields).all(|field| is_key_or_blank(field) || is_amount(field))
+        && !(group.is_empty() && is_a_name(rows, field))
+}
+
+/// Whether the word is one more name in its group, as in `Paris,Total,1.79` under `Paris,Shell,1.81`. It is if it has been one
+/// before, or if the amounts are like those of the group, and can be neither their sums nor their averages.
+fn is_a_name(rows: Rows, label: usize) -> bool {
+    let last = rows.len() - 1;
+    let above = (0..last).rev().take(NEAREST_ROWS);
+    let is_alike = |row, field| rows.cell(row, field) == rows.cell(last, field);
+    let group = above.clone().take_while(|&row| (0..label).all(|field| is_alike(row, field)));
+    let is_one_more = |field, mark| {
+        let own = amount(rows.cell(last, field), mark)?;
+        let others = group.clone().filter_map(|row| amount(rows.cell(row, field), mark));
+        let (least, most) = others.clone().minmax().into_option()?;
+        let is_near = (0.8 * least..least).contains(&own) || most < own && own < 1.2 * most;
+        Some(is_near && (others.clone().count() == 1 || own < 0.8 * others.sum::<f64>()))
+    };
+    let with_mark = |mark| (label + 1..rows.fields).filter_map(|it| is_one_more(it, mark)).all_equal_value();
+    (0..label).any(|field| !is_blank(rows.cell(last, field)))
+        && (MARKS.into_iter().any(|mark| with_mark(mark) == Ok(true))
+            || above.clone().any(|row| is_alike(row, label)))
 }
 
 pub fn is_blank(cell: &str) -> bool {
     ["", "-"].contains(&cell) || is_usual_null(cell)
 }
 
-/// pandas calls the margins of a pivot table All.
 pub fn means_all(label: &str) -> bool {
-    matches!(label.split(' ').next(), Some("All" | "Overall"))
+    label.split(' ').next().is_some_and(|word| WORDS_FOR_ALL.contains(&word))
 }
 
 /// Of the rest of a label.

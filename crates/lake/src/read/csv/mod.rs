@@ -1,12 +1,13 @@
 //! CSV files: separated by commas, tabs, semicolons or bars, and quoted as in RFC 4180.
 //!
 //! As in DuckDB, an empty field is NULL, quoted or not. A blank line is a NULL too if there is one column, and is otherwise
-//! skipped. What a sheet has around its table is no data: see [`layout`] for what is above it, and [`labels`] and [`totals`] for its sums.
+//! skipped. What a sheet has around its table is no data: see [`layout`] for what is above it, and [`labels`], [`totals`] and [`subtotals`] for its sums.
 
 mod labels;
 mod layout;
 mod quoting;
 mod records;
+mod subtotals;
 mod sums;
 mod totals;
 

@@ -66,5 +66,10 @@ impl Sums {
 }
 
 pub fn amount(cell: &str, mark: DecimalMark) -> Option<f64> {
+    if cell.bytes().all(|it| it.is_ascii_digit() || it == b'.' && mark == DecimalMark::Point)
+        && !cell.ends_with('.')
+    {
+        return cell.parse().ok();
+    }
     Amount::parse(cell, mark)?.plain(None).parse().ok()
 }

@@ -74,14 +74,9 @@ impl Others<'_> {
     }
 }
 
-/// For a row anywhere in a file that has a `label` in some field, or lacks a key, and the group of rows above it.
-pub fn judge_subtotal(
-    cells: &[&str],
-    label: Option<usize>,
-    group: &Others,
-    file_has_totals: bool,
-) -> Verdict {
-    let rest = label.and_then(|field| beside_total_word(cells[field].as_bytes()));
+/// For a row anywhere in a file that has a `label` in some field, and the group of rows above it.
+pub fn judge_subtotal(cells: &[&str], label: usize, group: &Others, file_has_totals: bool) -> Verdict {
+    let rest = beside_total_word(cells[label].as_bytes());
     let (names_it, is_bare) =
         (rest.is_some_and(|it| group.are_named(it)), rest.is_some_and(labels::names_no_group));
     let is_key = |field| {
@@ -89,12 +84,12 @@ pub fn judge_subtotal(
         ends.next() == Some(cells[field]) && ends.all(|last| last.is_empty() || last == cells[field])
     };
     // The word is then a value of its column.
-    if label.is_some_and(|field| group.ends().any(|row| group.rows.cell(row, field) == cells[field])) {
+    if group.ends().any(|row| group.rows.cell(row, label) == cells[label]) {
         return Verdict::Data;
     }
     let verdict = |mark| {
         let is_own_text = |field: usize| {
-            Some(field) != label
+            field != label
                 && !is_blank(cells[field])
                 && !is_key(field)
                 && amount(cells[field], mark).is_none()
@@ -125,7 +120,7 @@ pub fn judge_subtotal(
             .filter(|&(field, total)| total != 0.0 && !(group.len() > 1 && is_key(field)));
         let totals = totals.collect_vec();
         // Beside a clear label, some may be averages. But a number before it may be an id.
-        let is_clear = names_it || is_bare && totals.iter().all(|(field, _)| Some(*field) > label);
+        let is_clear = names_it || is_bare && totals.iter().all(|(field, _)| *field > label);
         let telling = totals.iter().filter(|_| is_clear && group.len() > 1);
         telling.map(judge).chain(totals.iter().map(judge).min()).max().unwrap_or(Verdict::Data)
     };
@@ -135,7 +130,7 @@ pub fn judge_subtotal(
 /// For the first or the last row of a file. It `may_lead` a list that is sorted from the largest, if it is the first.
 pub fn judge_edge(cells: &[&str], others: Others, may_lead: bool) -> Verdict {
     let has_sums = others.beyond.is_some();
-    if has_sums && adds_up(cells, &others, may_lead) {
+    if has_sums && (adds_up(cells, &others, may_lead) || has_means(cells, &others)) {
         return Verdict::Totals;
     } else if has_sums && others.len() == others.at_hand.len() {
         return Verdict::Data;
@@ -245,6 +240,20 @@ fn adds_up(cells: &[&str], others: &Others, may_lead: bool) -> bool {
             }),
         }
     })
+}
+
+/// Whether it is the margin of a pivot table of means. Those are weighted by counts that the file lacks, and are then seldom round.
+fn has_means(cells: &[&str], others: &Others) -> bool {
+    let is_mean = |(field, mean): (usize, f64)| {
+        let amounts = || others.amounts(field, MARKS[0]);
+        let is_plain = (amounts().sum::<f64>() / amounts().count() as f64 / mean - 1.0).abs() < 1e-9;
+        let is_long = cells[field].split_once('.').is_some_and(|(_, places)| places.len() > 6);
+        (amounts().any(|it| it < mean) && amounts().any(|it| it > mean) && cells[field].contains('.'))
+            .then_some(is_plain || is_long)
+    };
+    cells[0] == "All"
+        && others.at_hand.clone().all(|row| others.rows.cell(row, 0) != cells[0])
+        && amounts_in(cells, MARKS[0]).map(is_mean).fold_options(false, |any, it| any || it) == Some(true)
 }
 
 /// Whether its amounts are so far beyond those at hand that they may be the sums of many more.

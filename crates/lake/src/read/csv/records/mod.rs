@@ -5,6 +5,7 @@
 
 mod screening;
 mod summing;
+mod unlabelled;
 
 use std::collections::VecDeque;
 use std::io::BufRead;
@@ -13,6 +14,8 @@ use ballpark_error::{Error, Result};
 use csv_core::ReadRecordResult;
 
 use self::summing::Summing;
+pub use self::unlabelled::Reopen;
+use self::unlabelled::Unlabelled;
 use super::layout::{self, Layout};
 use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
 use crate::options::TextOptions;
@@ -63,23 +66,16 @@ impl<'a> Rows<'a> {
 
     /// Without the spaces around it. One that is not UTF-8 counts as empty here, and is refused with its batch.
     pub fn cell(self, row: usize, field: usize) -> &'a str {
+        str::from_utf8(self.bytes(row, field)).unwrap_or_default().trim()
+    }
+
+    pub fn bytes(self, row: usize, field: usize) -> &'a [u8] {
         let at = row * self.fields + field;
-        str::from_utf8(&self.text[self.bounds[at]..self.bounds[at + 1]]).unwrap_or_default().trim()
+        &self.text[self.bounds[at]..self.bounds[at + 1]]
     }
 
     pub fn cells(self, row: usize) -> Vec<&'a str> {
         (0..self.fields).map(|field| self.cell(row, field)).collect()
-    }
-
-    /// Whether the first field in which the last row differs from the one above is empty, as where a subtotal has no label.
-    #[inline]
-    pub fn last_lacks_a_key(self) -> bool {
-        let above = Self { bounds: &self.bounds[..self.bounds.len() - self.fields], ..self };
-        let differing =
-            || self.last_cells().zip(above.last_cells()).enumerate().find(|(_, (own, above))| own != above);
-        // After the first field, a number that is missing is more likely an amount.
-        above.bounds.len() > 1
-            && matches!(differing(), Some((field, ([], [first, ..]))) if field == 0 || !first.is_ascii_digit())
     }
 
     #[inline]
@@ -107,6 +103,7 @@ pub struct RecordReader {
     /// The first fault, with the count of rows read up to it. It is forgiven if it turns out to be in the footer.
     fault: Option<(u64, Error)>,
     summing: Summing,
+    unlabelled: Unlabelled,
     pub has_ended: bool,
     /// The header's fields, end to end. Files that were joined by `cat` repeat it.
     header: Option<Vec<u8>>,
@@ -127,7 +124,7 @@ pub struct RecordReader {
 }
 
 impl RecordReader {
-    pub fn new(file: Text, reading: &Reading) -> Result<Self> {
+    pub fn new(file: Text, reading: &Reading, reopen: Reopen) -> Result<Self> {
         let has_header = reading.options.header != Some(false);
         let (Layout { dialect, title, width, used_width, string_fields }, file) =
             layout::open(file, reading)?;
@@ -145,6 +142,7 @@ impl RecordReader {
             footer: VecDeque::new(),
             fault: None,
             summing: Summing::new(reading),
+            unlabelled: Unlabelled::new(reading, reopen)?,
             has_ended: false,
             header: None,
             cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
@@ -208,6 +206,7 @@ impl RecordReader {
             }
         }
         self.require_no_rule()?;
+        self.require_no_subtotals()?;
         let rows = self.rows().len();
         let held = if self.has_ended { 0 } else { (rows / 2).min(HELD_ROWS).max(least_held) };
         if !self.has_ended {

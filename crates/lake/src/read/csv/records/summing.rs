@@ -81,16 +81,24 @@ impl RecordReader {
         if self.options.totals == Some(Treatment::Keep) {
             return Verdict::Data;
         }
-        let by_labels = labels::in_last_row(self.rows()).map(|field| self.judge_unusual(Some(field))).max();
-        by_labels
-            .or_else(|| self.rows().last_lacks_a_key().then(|| self.judge_unusual(None)))
+        if self.unlabelled.is_total(|| self.newest_number()) {
+            return Verdict::Totals;
+        }
+        labels::in_last_row(self.rows())
+            .map(|field| self.judge_labelled(field))
+            .max()
             .unwrap_or(Verdict::Data)
     }
 
+    /// That of the row that has just been read, with the totals above it counted.
+    pub(super) fn newest_number(&self) -> u64 {
+        self.next_row + self.rows().len() as u64 - 1 + self.summing.left_out
+    }
+
     #[cold]
-    fn judge_unusual(&self, label: Option<usize>) -> Verdict {
+    fn judge_labelled(&self, label: usize) -> Verdict {
         let (rows, starts) = (self.rows(), self.summing.group_starts.iter().rev().copied());
-        if label.is_some_and(|field| labels::is_conclusive(rows, field)) {
+        if labels::is_conclusive(rows, label) {
             return Verdict::Totals;
         }
         let (last, cells) = (rows.len() - 1, rows.cells(rows.len() - 1));
