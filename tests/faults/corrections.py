@@ -44,14 +44,10 @@ class Ledger:
         assert self._load(rows(f"range({LOTS * ROWS})", f"id % {LOTS}", 1), "first", *layout)
         self._record("ledger_made", lots=LOTS, state=[ROWS, ROWS])
 
-    def correct(self, dice: random.Random, corrector: int, over: threading.Event) -> None:
-        """Takes one lot through its life. Every step changes its count or its sum."""
-        if (lot := next(self._lots, None)) is None:
-            over.wait()
-            return
+    def steps(self, dice: random.Random, lot: int) -> list[tuple]:
         sql, of_lot, more = partial(self._execute, dice), f"lot = {lot}", dice.randrange(2, 50)
         fresh = rows(f"range({LOTS * ROWS}, {LOTS * ROWS + more})", str(lot), 1000)
-        steps = [
+        return [
             ("update", ROWS, 2 * ROWS, lambda: sql(f"UPDATE ledger SET n = n + 1 WHERE {of_lot}")),
             ("delete", ROWS // 2, ROWS, lambda: sql(f"DELETE FROM ledger WHERE {of_lot} AND id // {LOTS} % 2 = 0")),
             ("insert", ROWS, 2 * ROWS + ROWS // 2, lambda: sql(f"INSERT INTO ledger {self._copy(of_lot)}")),
@@ -60,7 +56,13 @@ class Ledger:
             ("undo", more, 1000 * more, lambda: self._undo(dice, f"spare-{lot}")),
             ("delete", 0, 0, lambda: sql(f"DELETE FROM ledger WHERE {of_lot}")),
         ]
-        for kind, count, total, step in steps:
+
+    def correct(self, dice: random.Random, corrector: int, over: threading.Event) -> None:
+        """Takes one lot through its life. Every step changes its count or its sum."""
+        if (lot := next(self._lots, None)) is None:
+            over.wait()
+            return
+        for kind, count, total, step in self.steps(dice, lot):
             record = partial(self._record, correction=next(self._numbers), lot=lot)
             record("correction_sent", kind=kind, state=[count, total])
             outcome = step()
@@ -115,7 +117,7 @@ def _is_refusal(last: dict) -> bool | None:
     return False if last.get("error", {}).get("transient") is False else None
 
 
-def run(scene: Scene, kept_in: type[Ledger] = Ledger) -> None:
+def run(scene: Scene, kept_in: type[Ledger] = Ledger, correctors: int = CORRECTORS, faults: list | None = None) -> None:
     storm = Storm(scene)
     ledger = kept_in(scene, storm)
     plan = [("kill", "worker"), ("kill", "coordinator")]
@@ -127,16 +129,16 @@ def run(scene: Scene, kept_in: type[Ledger] = Ledger) -> None:
 
     with ExitStack() as background:
         background.enter_context(nullcontext() if scene.short else storm.working())
-        for corrector in range(CORRECTORS):
+        for corrector in range(correctors):
             background.enter_context(meanwhile(partial(ledger.correct, dice(corrector), corrector)))
         background.enter_context(meanwhile(partial(ledger.read, dice("reader"))))
-        for kind, role in plan:
+        for kind, role in faults or plan:
             nodes = scene.dice.choice(storm.machines(role))
             with storm.faults.strike(kind, nodes):
                 before = ledger.acknowledged.copy()
                 storm.serve([name for name in storm.coordinators if name not in nodes])
                 # More than the one that each may have had under way.
-                if not wait_for(lambda: sum(n > 3 for n in (ledger.acknowledged - before).values()) == CORRECTORS, REPAIR):
+                if not wait_for(lambda: sum(n > 3 for n in (ledger.acknowledged - before).values()) == correctors, REPAIR):
                     scene.record("corrections_stalled", done=dict(ledger.acknowledged - before))
             storm.settle()
     # What was acknowledged must outlive every worker's process, and then two of the hosts.

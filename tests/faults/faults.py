@@ -44,13 +44,15 @@ class Faults:
         self._cluster, self._record, self._dice = cluster, record, dice
         self._numbers = itertools.count()
         self.last_ended = time.time()
+        # Further kinds, which need a scenario's own preparation.
+        self.others: dict[str, Callable] = {}
 
     @contextmanager
     def strike(self, kind: str, nodes: list[str], consequence: str | None = None) -> Iterator[None]:
         """`consequence` tells the judge what must follow: an "outage" of some data, "one host" or "no quorum"."""
         record = partial(self._record, fault=next(self._numbers))
         record("fault_begins", kind=kind, nodes=nodes, consequence=consequence)
-        with getattr(self, f"_{kind}")(nodes):
+        with (self.others.get(kind) or getattr(self, f"_{kind}"))(nodes):
             record("fault_holds")
             yield
             record("fault_lifts")

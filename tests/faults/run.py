@@ -33,10 +33,12 @@ import pile_ups
 import projections
 import record
 import rush
+import sick_disks
 import storm
 import stragglers
 import strangers
 import texts
+import writers
 from cluster import shell
 from faults import meanwhile
 from judge import judge
@@ -66,6 +68,9 @@ SCENARIOS = {
     "clocks": clocks.run,
     "corrections": corrections.run,
     "drivers": drivers.run,
+    "transactions": writers.transactions,
+    "retention": writers.retention,
+    "sick_disks": sick_disks.run,
     "long_loads": long_loads.run,
     "nested": nested.run,
     "growth": growth.run,
