@@ -2,8 +2,10 @@
 
 import json
 
+import psycopg
 import pytest
 from harness import Refused, eventually
+from test_transactions import postgres
 
 DAYS = "SELECT i AS id, DATE '2020-01-01' + i::INT AS day FROM range({}, {}) t(i)"
 
@@ -162,3 +164,22 @@ def test_LC01_a_jump_whose_earlier_rows_are_away_is_held_through_a_restore(up, t
     cluster.load("t", DAYS.format(0, 30))
     await_a_pass("v")
     assert ids(cluster, "t") == [*range(30), *range(700, 710)]
+
+
+def test_RA02_a_row_that_is_not_committed_expires_nothing(cluster):
+    with_retention(cluster, "uncommitted")
+    with postgres(cluster) as db, pytest.raises(psycopg.Error), db.pipeline():
+        db.execute("INSERT INTO uncommitted VALUES (33, '2020-02-03')")
+        assert db.execute("SELECT MAX(id) FROM uncommitted").fetchall() == [(33,)]
+        cluster.load("uncommitted", DAYS.format(-1, 0))
+        eventually(lambda: -1 not in ids(cluster, "uncommitted"))
+        db.execute("INSERT INTO uncommitted VALUES ('bad', NULL)")
+    assert ids(cluster, "uncommitted") == [*range(30)]
+
+
+def test_RB03_a_replacement_can_be_undone_though_one_of_its_rows_has_expired(cluster):
+    with_retention(cluster, "replaced")
+    cluster.load("replaced", f"{DAYS.format(-900, -899)} UNION ALL {DAYS.format(20, 30)}", "--replace --load-id wrong")
+    eventually(lambda: ids(cluster, "replaced") == [*range(20, 30)])
+    cluster.run("undo", "replaced", "wrong")
+    assert ids(cluster, "replaced") == [*range(30)]

@@ -349,7 +349,16 @@ async fn a_client_is_refused_in_time_though_a_cut_heals_at_the_last_moment() {
     let looks = Arc::<AtomicUsize>::default();
     let catalog = Catalog::over(Box::new(Healing(looks.clone())));
     catalog.standing().watch();
-    assert_eq!(catalog.latest_in_a_hurry(false).await.unwrap_err().code, "catalog_unavailable");
+    // The promised 1.5 s, in two waits as the refusal's are, so that a stalled host delays both alike.
+    let limit = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        tokio::time::sleep(Duration::from_millis(1300)).await
+    };
+    tokio::select! {
+        biased;
+        read = catalog.latest_in_a_hurry(false) => assert_eq!(read.unwrap_err().code, "catalog_unavailable"),
+        () = limit => panic!("the refusal is late"),
+    }
     // A later look found them. A third falls due with the refusal, and a wait for them would have made more.
     assert!((2..=3).contains(&looks.load(Ordering::Relaxed)));
 }
