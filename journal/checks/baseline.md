@@ -26,4 +26,28 @@ So the headline is usable for 2.8x less, and is no cheaper to finish: [the focus
 changes gained.
 
 These were taken by sending the queries with `"until": 0.01` and without, and reading the nodes' CPU from `/proc`.
-[Later runs on a quiet host](../../docs/performance.md#the-baseline), where the client decides what is usable, gave 3.3x to 7.5x at `ed6c344`, and 2.6x to 5.3x at `977c40f`.
+[Later runs on a quiet host](#on-a-quiet-host), where the client decides what is usable, gave 3.3x to 7.5x at `ed6c344`, and 2.6x to 5.3x at `977c40f`.
+
+## On a quiet host
+
+`baseline` (`10e664c`) and `977c40f` ran in turn on one host, with the same seed in each pair. The later build drives and
+judges both: give `scripts/measure` the baseline's binary.
+
+| Runs 1, 2, 3 | `baseline` | `977c40f` |
+|---|---|---|
+| Analysts, calm: mix p99, s | 11.2, 15.2, 15.4 | 0.57, 0.69, 0.89 |
+| Headline p99, s | 7.1, 9.2, 8.0 | 0.36, 0.51, 0.57 |
+| Queries | 241, 233, 231 | 336, 287, 301 |
+| Headline alone to usable, core-s | 5.06, 6.35, 5.02 | 0.96, 1.48, 1.96 |
+| Seconds | 0.30, 0.39, 0.29 | 0.15, 0.20, 0.24 |
+| Headline alone to exact, core-s | 9.77, 11.91, 10.93 | 8.47, 12.50, 9.02 |
+| Seconds | 0.56, 0.74, 0.67 | 0.59, 0.82, 0.61 |
+| `price_against_market` to exact, core-s | 60.3, 57.1, 60.2 | 8.2, 6.9, 8.5 |
+| Loading, core-s | 599, 462, 466 | 540, 559, 557 |
+| Seconds | 81, 71, 76 | 48, 50, 50 |
+| Peak memory, GB | 32, 33, 33 | 13, 13, 13 |
+
+The headline's exact answer is about as dear as it was, and in two pairs of three loading took a fifth more CPU.
+The baseline's analysts asked for only 40 s, and were served 4.7 to 5.0 queries a second.
+
+At `47d50e8` the headline took [2.4 times](../winning-the-rows-back.md#against-the-first-version) less CPU to usable than the baseline.
