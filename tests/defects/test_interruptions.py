@@ -37,7 +37,9 @@ def test_OB06_a_token_that_cannot_be_written_whole_leaves_the_file_as_it_was(tmp
     def leave_room_for_a_part():
         resource.setrlimit(resource.RLIMIT_FSIZE, (len(before) + 6,) * 2)
 
-    done = subprocess.run(command, capture_output=True, preexec_fn=leave_room_for_a_part, restore_signals=False)
+    done = subprocess.run(
+        command, check=False, capture_output=True, preexec_fn=leave_room_for_a_part, restore_signals=False
+    )
     assert done.returncode > 0 and file.read_bytes() == before
 
 
@@ -51,7 +53,7 @@ def test_OB09_a_backup_ends_if_its_coordinator_falls_silent_within_the_listing(t
     with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as held:
         threading.Thread(target=begin_every_listing, args=(listener, held), daemon=True).start()
         given = os.environ | {"BALLPARK_URL": f"http://127.0.0.1:{listener.getsockname()[1]}", "BALLPARK_TOKEN": "any"}
-        assert subprocess.run([BINARY, "backup", tmp_path], env=given, capture_output=True, timeout=120).returncode
+        assert subprocess.run([BINARY, "backup", tmp_path], env=given, check=False, timeout=120).returncode
 
 
 def test_W64_an_undo_that_is_cut_off_says_whether_it_may_have_taken_effect(cut, up):  # noqa: F811
