@@ -11,3 +11,16 @@ CA33. Found by a model tester of the clients.
 **Test.** `tests/defects/test_unmeant_changes.py`.
 
 **Cost.** Nothing on a hot path.
+
+## An empty iterator cannot be told from one run (PC10)
+
+ADBC 1.13 was run against a mock server that recorded every call: its headers, its command, and the bytes of its schema and batches.
+
+| Call | Must run | What is sent |
+|---|---|---|
+| `executemany(sql, iter([]))` | never | `CreatePreparedStatement`, then a `DoPut` with no columns and one batch of no rows |
+| `executemany(sql, [()])` | once | the same bytes |
+| `executemany(sql, None)`, which is how a prepared change with no parameters is run | once | the same bytes |
+
+The driver drops a binding that has no rows before it sends anything. So a server must treat the three alike. To run none would lose an acknowledged change. To refuse them would refuse every prepared
+change with no parameters. Only the driver can mend it. `test_an_empty_iterator_and_one_run_are_the_same_on_the_wire` repeats the recording, and fails once a driver tells them apart.

@@ -54,7 +54,6 @@ REFUSED = {
     "SELECT INTERVAL '1 day' UNION ALL SELECT '2 days'": "cast",
     "SELECT stops + 1 AS stops, COUNT(*) FROM trips GROUP BY stops + 1 HAVING stops + 1 = 2": "both a column and",
     "SELECT COUNT(*) FROM trips WHERE EXISTS (SELECT n AS stops FROM words WHERE stops = 1)": "both an alias and",
-    "SELECT CAST(TIMESTAMPTZ '2024-01-01 10:00:00+02' AS VARCHAR)": "offset",
     "SELECT year(day) FROM far": "262,000",
     "SELECT COUNT(miles % stops) FROM trips": "zero",
     "SELECT COUNT(1 + miles % stops), SUM(miles) FROM trips": "zero",

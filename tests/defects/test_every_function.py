@@ -73,9 +73,8 @@ def test_a_median_of_decimals_that_are_far_apart(cluster):
     [
         r"SELECT regexp_matches('aéa', '\B')",
         "SELECT COUNT(*) FROM t WHERE d = '1.2551'",
-        "SELECT seen::TEXT FROM (SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00' AS seen) v",
     ],
-    ids=["inside_a_letter", "quoted_number", "instant_as_text"],
+    ids=["inside_a_letter", "quoted_number"],
 )
 def test_a_known_difference_from_duckdb(cluster, sql):
     cluster.check(sql)

@@ -1,5 +1,7 @@
 """JDBC outside UTC reads and writes an instant as that instant, and a local time as that time."""
 
+import json
+import re
 import subprocess
 
 import pyarrow as pa
@@ -93,9 +95,9 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
         "SELECT t FROM unzoned",
         *(
             f"SELECT {it} AS t FROM declared"
-            for it in ["nvl2(t, wall, wall)", "NULLIF(wall, now())", "to_local_time(t)"]
+            for it in ["nvl2(t, wall, wall)", "NULLIF(wall, now())", "to_local_time(t - INTERVAL 9 HOUR)"]
         ),
-        "SELECT t::TIMESTAMP AS t FROM declared",
+        "SELECT t::TIMESTAMP - INTERVAL 9 HOUR AS t FROM declared",
         "SELECT t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/London' AS t FROM declared",
         "SELECT CASE WHEN t < now() THEN wall END + (t - t) AS t FROM declared",
         "SELECT MAX(wall) FILTER (WHERE t < now()) AS t FROM declared",
@@ -105,31 +107,49 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
     assert dict(zip(wanted, read, strict=True)) == wanted
 
 
-def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_is_never_dropped_unasked(cluster):
-    """A column with no mark may be a TIMESTAMPTZ of an earlier release."""
+def test_the_offset_of_jdbcs_timestamp_counts_beside_an_instant_and_not_beside_a_local_time(cluster):
     cluster.sql("CREATE TABLE stops (t TIMESTAMPTZ, wall TIMESTAMP)")
     outcomes = in_tokyo(
         cluster,
-        "INSERT INTO stops VALUES (?, ?::TIMESTAMP)",
+        "INSERT INTO stops VALUES (?, ?)",
         "UPDATE stops SET t = ?, wall = ?::TIMESTAMP WHERE t = ?",
         "DELETE FROM stops WHERE t <> ?",
         "SELECT wall FROM (SELECT * FROM stops) s WHERE t BETWEEN ? AND ? AND date_trunc('hour', t) IN (?, ?)",
         "SELECT t FROM stops WHERE (wall - INTERVAL 9 HOUR) AT TIME ZONE 'UTC' = ?",
-        "DELETE FROM stops WHERE wall <= ?",
+        "DELETE FROM stops WHERE wall <> ?",
     )
-    assert "has an offset" in outcomes.pop()
-    assert outcomes == ["none"] * 3 + [AT_NOON] * 2
+    assert outcomes == ["none"] * 3 + [AT_NOON] * 2 + ["none"]
     rows = cluster.sql("SELECT EXTRACT(hour FROM t), EXTRACT(hour FROM wall), COUNT(*) FROM stops GROUP BY ALL")
     assert rows == [[12, 21, 7]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from an earlier release's TIMESTAMPTZ")
 def test_jdbcs_timestamp_needs_no_cast_beside_a_local_time(cluster):
     cluster.sql("CREATE TABLE walls AS SELECT TIMESTAMP '2026-01-01 21:00:00' AS wall")
     assert in_tokyo(cluster, "SELECT wall FROM walls WHERE wall = ?") == [AT_NOON]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every session is in UTC")
 def test_the_day_of_an_instant_is_that_of_jdbcs_zone(cluster):
     day = "SELECT (TIMESTAMPTZ '2025-12-31 20:00:00+00')::DATE + INTERVAL 12 HOUR"
     assert in_tokyo(cluster, day) == [NOON_IN_TOKYO]
+
+
+def test_a_timestamp_of_an_earlier_release_stays_in_utc_beside_an_instant(cluster, tmp_path):
+    """It may have been a TIMESTAMPTZ. Without its mark, a column in a backup is as such a release wrote it."""
+    cluster.sql("CREATE TABLE old AS SELECT TIMESTAMP '2026-01-01 12:00:00' AS t")
+    cluster.run("backup", tmp_path)
+    cluster.sql("DROP TABLE old")
+    manifest = tmp_path / "backup.json"
+    unmarked = json.loads(re.sub(r'"ballpark.local_time":\s*"true"', "", manifest.read_text()))
+    del unmarked["checksum"]
+    manifest.write_text(json.dumps(unmarked))
+    cluster.run("restore", tmp_path, "old")
+    outcomes = in_tokyo(
+        cluster,
+        "INSERT INTO old VALUES (?::TIMESTAMPTZ)",
+        "UPDATE old SET t = ?::TIMESTAMPTZ",
+        "CREATE TABLE IF NOT EXISTS older AS SELECT DISTINCT t::TIMESTAMP AS t FROM old",
+        "SELECT t::TIMESTAMPTZ FROM older WHERE t = ?::TIMESTAMPTZ",
+        "DELETE FROM older WHERE t <= ?",
+    )
+    assert "has an offset" in outcomes.pop()
+    assert outcomes == ["none"] * 3 + [AT_NOON]

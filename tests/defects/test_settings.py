@@ -58,12 +58,12 @@ def test_N03_a_setting_that_cannot_be_honoured_is_refused(cluster, way):
         ("role", "reader"),
         ("role", "default"),
         ("session_authorization", "reader"),
-        ("timezone", "America/Chicago"),
-        ("timezone", "Europe/London"),
+        ("timezone", "America/Atlantis"),
+        ("timezone", "+01:00"),
         ("default_transaction_isolation", "snapshot"),
         ("transaction_isolation", "snapshot"),
         ("transaction_timeout", "5s"),
-        ("timezone", "GMT+00:30"),
+        ("timezone", "GMT+99"),
         ("client_encoding", "LATIN1"),
         ("datestyle", "SQL, DMY"),
         ("standard_conforming_strings", "off"),
@@ -131,16 +131,13 @@ def test_N03_each_other_spelling_is_refused_too(cluster, db, monkeypatch):
         "SET SESSION AUTHORIZATION reader",
         "SET SCHEMA 'staging'",
         "SET NAMES 'LATIN1'",
-        "SET TIME ZONE 'America/Chicago'",
-        "SET TIME ZONE -6",
-        "SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE",
         "SET TRANSACTION SNAPSHOT '1-1'",
         "SELECT set_config('default_transaction_read_only', 'on', false) FROM events",
     ]:
         with pytest.raises(errors.FeatureNotSupported):
             db.execute(statement)
-    monkeypatch.setenv("PGTZ", "America/Chicago")
-    with pytest.raises(psycopg.OperationalError, match="AT TIME ZONE"):
+    monkeypatch.setenv("PGTZ", "America/Atlantis")
+    with pytest.raises(psycopg.OperationalError, match="name a zone"):
         connect(cluster)
 
 

@@ -30,9 +30,12 @@ def test_no_write_guesses_what_an_offset_means(up):
     cluster.both("CREATE TABLE t (x TIMESTAMPTZ)")
     cluster.both("INSERT INTO t VALUES (TIMESTAMPTZ '2026-01-02 10:30:00-05:00'), ('2026-01-02 10:30:00+00')")
     zoned = "'2026-01-02 10:30:00-05:00'"
+    cluster.both(f"UPDATE t SET x = {zoned}")
+    cluster.both(f"INSERT INTO t SELECT {zoned}")
+    cluster.sql("CREATE TABLE plain AS SELECT x::TIMESTAMP AS x FROM t")
     for sql in [
-        f"UPDATE t SET x = {zoned}",
-        f"INSERT INTO t SELECT {zoned}",
+        f"UPDATE plain SET x = {zoned}",
+        f"INSERT INTO plain SELECT {zoned}",
         "CREATE TABLE u (x DATETIME(0))",
         "CREATE TABLE u (x INTEGER) INHERITS (t)",
         "CREATE TABLE u (x INTEGER) PARTITION BY RANGE (x)",
@@ -263,6 +266,11 @@ def test_no_offset_is_dropped_from_a_text_beside_a_timestamp(up):
         check_unless_refused(cluster, form.format("'2026-01-02 10:30:00-05'"))
         cluster.check(form.format("'2026-01-02 15:30:00+00'"))
     zoned = "'2026-01-02 10:30:00-05'"
+    cluster.both(f"UPDATE t SET x = COALESCE(x, {zoned})")
+    cluster.check("SELECT epoch(x) FROM t")
+    # Beside a local time, it is not known whether the offset is meant to count.
+    for sql in ["DROP TABLE t", "CREATE TABLE t (x TIMESTAMP)", "INSERT INTO t VALUES ('2026-01-02 15:30:00'), (NULL)"]:
+        cluster.both(sql)
     for write in [f"UPDATE t SET x = COALESCE(x, {zoned})", f"INSERT INTO t SELECT x FROM t UNION ALL SELECT {zoned}"]:
         assert rows_or_refusal(cluster, write) is None, write
     cluster.check("SELECT epoch(x) FROM t")

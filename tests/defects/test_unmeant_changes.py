@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
 from harness import BINARY, eventually
+from pyarrow import flight
 
 
 @contextmanager
@@ -108,3 +109,34 @@ def test_PC10_executemany_of_an_empty_iterator_runs_no_change(up):
     with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor:
         cursor.executemany("DELETE FROM t WHERE id = 1", iter([]))
     assert cluster.sql("SELECT id FROM t") == [[1]]
+
+
+def test_an_empty_iterator_and_one_run_are_the_same_on_the_wire():
+    """That is why no server can mend PC10. Once this fails, one can."""
+    calls = []
+
+    def field(number, content):
+        return bytes([number << 3 | 2, len(content)]) + content
+
+    class Headers(flight.ServerMiddlewareFactory):
+        def start_call(self, call, headers):
+            calls[-1].append((call.method, headers))
+
+    class Recorder(flight.FlightServerBase):
+        def do_action(self, _, action):
+            calls[-1].append(action.body.to_pybytes())
+            kind = b"type.googleapis.com/arrow.flight.protocol.sql.ActionCreatePreparedStatementResult"
+            return [field(1, kind) + field(2, field(1, b"handle"))]
+
+        def do_put(self, _, descriptor, upload, reply):
+            batches = [(it.data.serialize(), it.app_metadata) for it in upload]
+            calls[-1].append((descriptor.command, upload.schema.serialize(), batches))
+            reply.write(pa.py_buffer(b"\x08\x01"))
+
+    with Recorder("grpc://127.0.0.1:0", middleware={"headers": Headers()}) as server:
+        for rows in [iter([]), [()], None]:
+            calls.append([])
+            with dbapi.connect(f"grpc://127.0.0.1:{server.port}", autocommit=True) as db, db.cursor() as cursor:
+                calls[-1].clear()
+                cursor.executemany("DELETE FROM t", rows)
+    assert calls[0] == calls[1] == calls[2] != []

@@ -64,4 +64,4 @@ pub use signature::Signer;
 pub use snapshot::{Reckoning, Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
 pub use view::{Origin, View};
-pub use viewer::{Issuer, Viewer, Viewpoint};
+pub use viewer::{Clock, Issuer, Viewer, Viewpoint};

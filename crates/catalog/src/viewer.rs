@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,16 @@ pub trait Viewer: Debug + Send + Sync {
     fn still_reaches(&self, grantee: &str, user: &str, issuer: Option<Issuer>) -> Option<bool>;
     fn require_read(&self, access: &Access, relation: &str) -> Result<()>;
     fn require_write(&self, access: &Access, relation: &str) -> Result<()>;
+    fn clock(&self) -> Clock;
+}
+
+/// What a session makes of time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Clock {
+    /// The name of its time zone, unless that is UTC.
+    pub zone: Option<String>,
+    /// When its transaction began, which is `now()` until that ends.
+    pub now: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +52,10 @@ pub struct Viewpoint {
 impl Snapshot {
     pub fn seen_by(&self, viewer: Arc<dyn Viewer>, latest: Arc<Self>) -> Arc<Self> {
         Arc::new(Self { viewpoint: Some(Viewpoint { viewer, latest }), ..self.clone() })
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.viewpoint.as_ref().map(|it| it.viewer.clock()).unwrap_or_default()
     }
 
     /// The grants and settings that hold for its viewer.

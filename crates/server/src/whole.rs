@@ -151,7 +151,8 @@ impl Gateway {
             let rows = table(&last, &last.estimated, precision)?;
             let (given, around) = (widely_known_columns(rows.schema_ref()), wrapper.clone());
             let now = self.coordinator.now_of(&wrapper.subquery, &last, caller)?;
-            let plan = self.coordinator.plan_aside(caller, move || around.plan(given, now)).await?;
+            let clock = caller.clock.clone();
+            let plan = self.coordinator.plan_aside(caller, move || around.plan(given, now, clock)).await?;
             let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
             let rows = self
                 .coordinator
@@ -195,8 +196,9 @@ impl Gateway {
             };
             let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
             if columns.fields()[schema.fields().len()..].iter().any(|bound| wrapper.names(bound.name())) {
+                let clock = caller.clock.clone();
                 let planning = move || {
-                    let plan = wrapper.plan(columns.clone(), SystemTime::now())?;
+                    let plan = wrapper.plan(columns.clone(), SystemTime::now(), clock)?;
                     let each = columns.fields().iter().enumerate();
                     let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
                     let picking = Picking::of(&plan.logical, each)?;

@@ -14,8 +14,8 @@ use std::time::SystemTime;
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_cluster::{Room, checked_pieces, execute_here, trusted_rules};
+use ballpark_catalog::{Clock, Definition, Snapshot, Table};
+use ballpark_cluster::{Caller, Role, Room, checked_pieces, execute_here, trusted_rules};
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::catalog::streaming::StreamingTable;
@@ -109,7 +109,7 @@ impl Wrapper {
     }
 
     /// `columns` are the subquery's, with their bounds.
-    pub fn plan(&self, columns: SchemaRef, now: SystemTime) -> Result<ExactPlan> {
+    pub fn plan(&self, columns: SchemaRef, now: SystemTime, clock: Clock) -> Result<ExactPlan> {
         if ballpark_sql::parse::query_as_written(&self.around).is_err() {
             let message =
                 "only a SELECT can name a subquery's bounds; explain or store the subquery by itself";
@@ -117,7 +117,9 @@ impl Wrapper {
         }
         let table = Definition { name: TABLE.into(), schema: columns, shard_key: None, time_column: None };
         let tables = [(TABLE, Arc::new(Table::new(0, table)))].into_iter().collect();
-        let snapshot = Snapshot { tables, partitions: 1, ..Snapshot::default() };
+        let snapshot = Arc::new(Snapshot { tables, partitions: 1, ..Snapshot::default() });
+        // Its one table holds what the subquery has been allowed to read.
+        let snapshot = Caller { clock, ..Caller::new("", Role::Admin) }.sight_of(&snapshot, &snapshot);
         let alone = || {
             let message =
                 "a query that selects a subquery's bounds can read nothing else; join inside the subquery";

@@ -5,19 +5,26 @@
 
 use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{QUERY_HISTORY, Table};
-use ballpark_storage::LogicalType;
+use ballpark_storage::{LOCAL_TIME, LogicalType};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchemaRef};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, TableReference};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 
 use crate::Reference;
 use crate::dialect::label_of;
+use crate::once::has;
 
 /// In the metadata of an answer's column, beside the mark of an instant.
 const STATED: &str = "ballpark.timestamptz";
 /// The label of a timestamp `AT TIME ZONE 'UTC'`, which makes an instant of a local time, and the other way round.
 pub const AT_UTC: &str = "at UTC";
+/// That of a time which is in UTC whatever the session's zone.
+pub const IN_UTC: &str = "in UTC";
+/// That of the seconds between the starts of two periods, from which `date_diff` counts their boundaries.
+pub const BOUNDARIES: &str = "boundaries";
+/// These give an instant, whatever they are given.
+const SOURCES: [&str; 3] = ["now", "to_timestamp", "instant_in_zone"];
 
 /// What a timestamp stands for. One that is computed from several is of the greatest of their kinds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +32,8 @@ pub enum TimeKind {
     /// What a clock shows, in no zone. A value that is no timestamp is of this kind too.
     #[default]
     Local,
+    /// From a column of a release that did not record which of the two it was.
+    Unmarked,
     Instant,
     /// An instant for which the query has asked by the name TIMESTAMPTZ.
     StatedInstant,
@@ -36,14 +45,22 @@ impl TimeKind {
         match LogicalType::of(column) {
             Some(LogicalType::Instant) if column.metadata().contains_key(STATED) => Self::StatedInstant,
             Some(LogicalType::Instant) => Self::Instant,
+            _ if has_times(column.data_type()) && !column.metadata().contains_key(LOCAL_TIME) => {
+                Self::Unmarked
+            }
             _ => Self::Local,
         }
     }
 
-    /// What says so in the metadata of a column.
+    pub fn is_instant(self) -> bool {
+        self >= Self::Instant
+    }
+
+    /// What says so in the metadata of a column of timestamps.
     pub(crate) fn marks(self) -> Vec<&'static str> {
         match self {
-            Self::Local => Vec::new(),
+            Self::Local => vec![LOCAL_TIME],
+            Self::Unmarked => Vec::new(),
             Self::Instant => vec![LogicalType::Instant.metadata_key()],
             Self::StatedInstant => vec![LogicalType::Instant.metadata_key(), STATED],
         }
@@ -55,18 +72,57 @@ pub(crate) type Scope = [(DFSchemaRef, Vec<TimeKind>)];
 
 /// What the expressions of a plan's node can name, besides the columns of outer queries.
 pub(crate) fn of_inputs(plan: &LogicalPlan, outer: &Scope) -> Vec<(DFSchemaRef, Vec<TimeKind>)> {
-    plan.inputs().into_iter().map(|it| (it.schema().clone(), of_plan(it, outer))).collect()
+    let outer = below(plan, outer);
+    plan.inputs().into_iter().map(|it| (it.schema().clone(), of_plan(it, &outer))).collect()
+}
+
+/// What is outside the inputs of a node. For those of a recursive CTE, that includes the turn before, whose kinds are the first's.
+pub(crate) fn below(plan: &LogicalPlan, outer: &Scope) -> Vec<(DFSchemaRef, Vec<TimeKind>)> {
+    let LogicalPlan::RecursiveQuery(cte) = plan else { return outer.to_vec() };
+    let turn = DFSchema::clone(cte.static_term.schema()).replace_qualifier(turn_of(&cte.name));
+    [&[(turn.into(), of_plan(&cte.static_term, outer))], outer].concat()
+}
+
+fn turn_of(cte: &str) -> TableReference {
+    TableReference::bare(format!("#turn of {cte}"))
+}
+
+/// Whether a plan has any.
+pub(crate) fn are_in(plan: &LogicalPlan) -> bool {
+    fn makes_one(part: &Expr) -> datafusion::error::Result<bool> {
+        Ok(
+            matches!(part, Expr::ScalarFunction(it) if SOURCES.contains(&it.name()) || it.name() == "text_for_instant"),
+        )
+    }
+    has(plan, |node| match node {
+        LogicalPlan::TableScan(_) => greatest(of_plan(node, &[])).is_instant(),
+        _ => {
+            let found = node.apply_expressions(|expr| match expr.exists(makes_one)? {
+                true => Ok(TreeNodeRecursion::Stop),
+                false => Ok(TreeNodeRecursion::Continue),
+            });
+            matches!(found, Ok(TreeNodeRecursion::Stop))
+        }
+    })
 }
 
 /// For each column of a plan that is as it was written.
 pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
+    if let LogicalPlan::RecursiveQuery(cte) = plan {
+        return of_plan(&cte.static_term, outer);
+    }
     let inputs = of_inputs(plan, outer);
     let (scope, fields) = ([&inputs, outer].concat(), plan.schema().fields());
     let kind = |expr: &Expr| of_expr(expr, &scope);
     match plan {
+        LogicalPlan::TableScan(scan) if let Some(Reference { table, .. }) = Reference::of(scan) => {
+            fields.iter().map(|field| of_stored(table, field).unwrap_or_default()).collect()
+        }
         LogicalPlan::TableScan(scan) => {
-            let stored = |name: &str| of_stored(&Reference::of(scan)?.table, name);
-            fields.iter().map(|field| stored(field.name()).unwrap_or_default()).collect()
+            let name = turn_of(scan.table_name.table());
+            let turn =
+                outer.iter().find(|(columns, _)| columns.iter().any(|(table, _)| table == Some(&name)));
+            turn.map_or(vec![TimeKind::Local; fields.len()], |(_, kinds)| kinds.clone())
         }
         LogicalPlan::Projection(projection) => projection.expr.iter().map(kind).collect(),
         LogicalPlan::Values(rows) => {
@@ -82,7 +138,8 @@ pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
             columns.resize(fields.len() - groups.aggr_expr.len(), TimeKind::Local);
             columns.into_iter().chain(groups.aggr_expr.iter().map(kind)).collect()
         }
-        LogicalPlan::Join(_) => {
+        // EXCEPT and INTERSECT are joins too, whose columns take a kind from both sides.
+        LogicalPlan::Join(join) if join.null_equality != NullEquality::NullEqualsNull => {
             plan.schema().columns().iter().map(|it| of_column(it, &inputs).unwrap_or_default()).collect()
         }
         _ => (0..fields.len())
@@ -91,8 +148,8 @@ pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
     }
 }
 
-fn of_stored(table: &Table, column: &str) -> Option<TimeKind> {
-    let field = table.schema.field_with_name(column).ok().filter(|it| has_times(it.data_type()))?;
+fn of_stored(table: &Table, column: &Field) -> Option<TimeKind> {
+    let field = has_times(column.data_type()).then(|| table.schema.field_with_name(column.name()))?.ok()?;
     Some(if table.name == QUERY_HISTORY { TimeKind::Instant } else { TimeKind::of(field) })
 }
 
@@ -109,14 +166,16 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
         Expr::ScalarSubquery(it) => greatest(of_plan(&it.subquery, scope)),
         // The operand of a cast that was written is labelled with its type. A cast that the planner has added changes nothing here.
         Expr::ScalarFunction(call) if let Some(label) = label_of(expr) => match &call.args[0] {
-            time if label == AT_UTC && kind(time) == TimeKind::Local => TimeKind::Instant,
+            time if label == AT_UTC && !kind(time).is_instant() => TimeKind::Instant,
             _ if label == AT_UTC => TimeKind::Local,
             Expr::ScalarFunction(call) if call.name() == "text_for_instant" => TimeKind::StatedInstant,
-            time if label_of(time) == Some(AT_UTC) => kind(time),
-            _ if ["TIMESTAMP", "DATETIME"].iter().any(|name| label.starts_with(name)) => TimeKind::Local,
+            time if survives_cast(time) => kind(time),
+            time if is_timestamp_label(label) => {
+                Some(kind(time)).filter(|it| !it.is_instant()).unwrap_or_default()
+            }
             value => kind(value),
         },
-        Expr::ScalarFunction(call) if ["now", "to_timestamp"].contains(&call.name()) => TimeKind::Instant,
+        Expr::ScalarFunction(call) if SOURCES.contains(&call.name()) => TimeKind::Instant,
         Expr::ScalarFunction(call) if ["time_in_zone", "to_local_time"].contains(&call.name()) => {
             TimeKind::Local
         }
@@ -139,6 +198,16 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
             }
         }
     }
+}
+
+pub(crate) fn is_timestamp_label(label: &str) -> bool {
+    ["TIMESTAMP", "DATETIME"].iter().any(|name| label.starts_with(name))
+}
+
+/// Whether the cast to TIMESTAMP around a value only spells out a cast to TIMESTAMPTZ or an `AT TIME ZONE 'UTC'`.
+pub(crate) fn survives_cast(value: &Expr) -> bool {
+    label_of(value) == Some(AT_UTC)
+        || matches!(value, Expr::ScalarFunction(it) if it.name() == "text_for_instant")
 }
 
 pub(crate) fn operands_of(expr: &Expr) -> Vec<&Expr> {

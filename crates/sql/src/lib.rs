@@ -61,7 +61,7 @@ pub use capitals::require_same_relation;
 pub use dialect::{Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
 pub use guards::{in_turn, with_guards};
 pub use input::{Edition, Input, Reference, largest_table};
-pub use instants::TimeKind;
+pub use instants::{IN_UTC, TimeKind};
 pub use limits::{STACK_BYTES, afford_tokens};
 pub use literals::NO_ITEMS;
 pub use names::{column_type_name, name_in_sql, normalize, quoted, table_name, type_name};

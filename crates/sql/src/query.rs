@@ -45,7 +45,8 @@ impl<'a> Typed<'a> {
         let at_its_place = |error| errors::of_planner(error, sql);
         let (logical, marks) = analyze(query, snapshot).map_err(at_its_place)?;
         let (logical, inputs) = once::mark(logical).and_then(number_inputs).map_err(at_its_place)?;
-        Ok(Self { sql, snapshot, logical, inputs, began: Utc::now(), marks })
+        let began = snapshot.clock().now.map_or_else(Utc::now, DateTime::from);
+        Ok(Self { sql, snapshot, logical, inputs, began, marks })
     }
 
     /// The same query, as if it were asked at this time.
@@ -148,10 +149,12 @@ fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPla
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan, Vec<Marks>)> {
     let plan = as_written(query, snapshot)?;
     let fields = plan.schema().fields();
-    let mut marks = match fields.iter().any(|it| instants::has_times(it.data_type())) {
-        true => instants::of_plan(&plan, &[]).into_iter().map(TimeKind::marks).collect(),
-        false => vec![Marks::new(); fields.len()],
+    let kinds = match fields.iter().any(|it| it.data_type().is_temporal()) {
+        true => instants::of_plan(&plan, &[]),
+        false => vec![TimeKind::Local; fields.len()],
     };
+    let mut marks = vec![Marks::new(); fields.len()];
+    let plan = dialect::write_out_zone(plan, snapshot.clock().zone.as_deref())?;
     let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
     let mut plan = ahead::operands(plan)?;
@@ -174,6 +177,9 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan,
     })?;
     let plan = dialect::mend_frames(dialect::adapt(plan)?)?;
     let plan = LIBRARY.analyzer.execute_and_check(plan, &LIBRARY.options, |_, _| ())?;
+    for ((marks, kind), field) in marks.iter_mut().zip(kinds).zip(plan.schema().fields()) {
+        marks.extend(kind.marks().into_iter().filter(|_| instants::has_times(field.data_type())));
+    }
     Ok((correlated::name_keys(plan)?, marks))
 }
 

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use super::instants::BOUNDARIES;
 use super::library::LIBRARY;
 use crate::visit::visit_expressions_mut;
 
@@ -257,7 +258,7 @@ fn template(name: &str, args: &[&Expr]) -> Option<String> {
             };
             // It counts the boundaries crossed. No month begins half a month from where the mean would put it.
             let start = |at| format!("date_part('epoch', date_trunc('{unit}', {at}))");
-            format!("CAST(({} - {}) / {seconds} AS BIGINT)", start("$3"), start("$2"))
+            format!("CAST(labelled({} - {}, '{BOUNDARIES}') / {seconds} AS BIGINT)", start("$3"), start("$2"))
         }
         (_, [_]) => format!("date_part('{}', $1)", DATE_PARTS.iter().find(|(theirs, _)| *theirs == name)?.1),
         _ => return None,

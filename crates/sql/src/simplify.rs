@@ -7,6 +7,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::ScalarUDFImpl;
 use datafusion::logical_expr::expr::{InList, ScalarFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::preimage::PreimageResult;
@@ -20,7 +21,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
 use super::bulk;
-use crate::dialect::{Kernel, mend_floats};
+use crate::dialect::{InZone, Kernel, TIMESTAMP, mend_floats};
 
 /// A range names its time twice, and that may hold another comparison of a year.
 const MOST_TERMS_OF_A_TIME: usize = 16;
@@ -97,6 +98,11 @@ impl Simplifier {
                 // Some clients write `(a = b) = true`, which would hide the key of a join.
                 if op == Operator::Eq && truth(&right) == Some(true) && matches!(left, Expr::BinaryExpr(_)) {
                     return Ok(left);
+                }
+                if matches!(&left, Expr::ScalarFunction(call) if call.name() == InZone::Instant.name()
+                    && self.0.get_data_type(&call.args[0])? == TIMESTAMP)
+                {
+                    InZone::compare_locally(&mut left, &mut right);
                 }
                 self.uncast(&mut left, std::slice::from_mut(&mut right));
                 self.as_range(&left, op, &right)?.unwrap_or_else(|| binary_expr(left, op, right))

@@ -2,20 +2,15 @@
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
+    CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
-use super::instants::AT_UTC;
-use super::shorthand::{arguments, fill, label, text_of};
+use super::instants::{AT_UTC, IN_UTC};
+use super::shorthand::{fill, label, text_of};
 use crate::dialect::check_interval;
 
 /// Of one expression, before those inside it.
 pub fn spell_out(expr: &mut Expr) -> Result<()> {
-    if taken_as_texts(expr).into_iter().map(unnested).any(is_instant) {
-        return refuse(
-            "a TIMESTAMPTZ as text would lack its offset; cast it to TIMESTAMP first, or use strftime",
-        );
-    }
     let spelled = match &mut *expr {
         Expr::AtTimeZone { timestamp, time_zone } => match unnested(timestamp) {
             Expr::AtTimeZone { timestamp, time_zone: first } if is_utc(first) => {
@@ -76,7 +71,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
 }
 
 fn in_zone(time: &Expr, zone: &Expr) -> Option<Expr> {
-    fill("time_in_zone(CAST($1 AS TIMESTAMPTZ), $2)", &[time, zone])
+    fill(&format!("time_in_zone(CAST(labelled($1, '{IN_UTC}') AS TIMESTAMPTZ), $2)"), &[time, zone])
 }
 
 fn is_instant(time: &Expr) -> bool {
@@ -88,22 +83,6 @@ fn is_instant(time: &Expr) -> bool {
             ["now", "current_timestamp"].contains(&call.name.to_string().to_lowercase().as_str())
         }
         _ => false,
-    }
-}
-
-fn taken_as_texts(expr: &Expr) -> Vec<&Expr> {
-    use DataType::{Char, CharacterVarying, Text, Varchar};
-    match expr {
-        Expr::Cast {
-            expr,
-            data_type: Text | Varchar(_) | Char(_) | CharacterVarying(_) | DataType::String(_),
-            ..
-        } => vec![expr],
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => vec![left, right],
-        Expr::Function(call) if call.name.to_string().to_lowercase().starts_with("concat") => {
-            arguments(call).unwrap_or_default()
-        }
-        _ => Vec::new(),
     }
 }
 

@@ -22,7 +22,7 @@ pub enum LogicalType {
     Uuid,
     /// A list or a map, as JSON text.
     Json,
-    /// A timestamp that came with a zone, and is stored in UTC. SQL computes with it as with any other.
+    /// A timestamp that came with a zone, and is stored in UTC. Its day is that of the session's zone.
     Instant,
 }
 
@@ -104,6 +104,33 @@ impl LogicalType {
             Error::user("bad_value", format!("'{text:.40}' is not a {name} such as '{example}'; {advice}"))
         })
     }
+}
+
+/// In the metadata of a timestamp that is known to be no [`LogicalType::Instant`]. Earlier releases marked neither. It is stored
+/// in the catalog, and must not change.
+pub const LOCAL_TIME: &str = "ballpark.local_time";
+
+/// The same column, which is known to be a local time if it is a timestamp and no instant.
+pub fn local_unless_instant(column: Field) -> Field {
+    match (column.data_type(), LogicalType::of(&column)) {
+        (DataType::Timestamp(..), None) => {
+            let marks = column.metadata().clone().into_iter().chain([(LOCAL_TIME.into(), "true".into())]);
+            column.with_metadata(marks.collect())
+        }
+        _ => column,
+    }
+}
+
+/// The same for each column.
+pub fn with_local_times(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|it| local_unless_instant(Field::clone(it)));
+    Arc::new(Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone()))
+}
+
+/// The column that stores another's values as this type, with its marks.
+pub fn stored_like(column: &Field, stored: DataType, logical: Option<LogicalType>) -> Field {
+    let field = stored_field(column.name(), stored, logical);
+    if column.metadata().contains_key(LOCAL_TIME) { local_unless_instant(field) } else { field }
 }
 
 /// A column that has a logical type, or else just a stored one.

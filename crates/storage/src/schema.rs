@@ -11,7 +11,7 @@ use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit};
 use ballpark_error::{Error, Result};
 
-use crate::logical_type::{LogicalType, canonicalize, stored_field};
+use crate::logical_type::{LogicalType, canonicalize, stored_like};
 
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
 pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
@@ -33,7 +33,7 @@ pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
             let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
             Error::user("bad_schema", message)
         })?;
-        fields.push(stored_field(name, data_type, LogicalType::of(field)));
+        fields.push(stored_like(field, data_type, LogicalType::of(field)));
     }
     Ok(Arc::new(Schema::new(fields)))
 }

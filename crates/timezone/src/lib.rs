@@ -35,6 +35,11 @@ impl Zone {
         })
     }
 
+    /// With its proper capitals. An offset has none.
+    pub fn iana_name(&self) -> Option<&str> {
+        self.0.iana_name()
+    }
+
     /// Whether this zone's clocks have always shown UTC.
     pub fn is_utc(&self) -> bool {
         self.0.to_offset(Timestamp::UNIX_EPOCH) == Offset::UTC
@@ -43,8 +48,30 @@ impl Zone {
 
     /// What this zone's clocks show at an instant. Both are in microseconds since 1970. `None` on an overflow.
     pub fn local_time(&self, instant: i64) -> Option<i64> {
-        let offset = self.0.to_offset(with_same_rules(instant.div_euclid(MICROS_A_SECOND)));
-        instant.checked_add(i64::from(offset.seconds()) * MICROS_A_SECOND)
+        instant.checked_add(i64::from(self.offset(instant).seconds()) * MICROS_A_SECOND)
+    }
+
+    /// The instant at which its clocks show a time. One that they skip or show twice is the later of the two that it could mean.
+    pub fn instant_of(&self, local_time: i64) -> Option<i64> {
+        let local = DateTime::from_timestamp_micros(local_time)?;
+        Some(self.instant(local, AtAChange::TakeTheLater)?.timestamp_micros())
+    }
+
+    /// Whether its clocks are changed within two days of an instant. If not, times around it sort as their instants do.
+    pub fn changes_near(&self, instant: i64) -> bool {
+        const NEAR: i64 = 2 * 86_400;
+        let from = with_same_rules(instant.div_euclid(MICROS_A_SECOND) - NEAR);
+        let next = self.0.following(from).next();
+        next.is_some_and(|change| change.timestamp().as_second() - from.as_second() <= 2 * NEAR)
+    }
+
+    /// Its offset at an instant, as SQL writes it: `+09`, `-03:30`.
+    pub fn offset_text(&self, instant: i64) -> String {
+        self.offset(instant).to_string()
+    }
+
+    fn offset(&self, instant: i64) -> Offset {
+        self.0.to_offset(with_same_rules(instant.div_euclid(MICROS_A_SECOND)))
     }
 
     fn instant(&self, local: DateTime<Utc>, at_a_change: AtAChange) -> Option<DateTime<Utc>> {

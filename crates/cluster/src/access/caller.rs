@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
-use ballpark_catalog::{Access, GROUP, Issuer, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer};
+use ballpark_catalog::{
+    Access, Clock, GROUP, Issuer, PUBLIC, QUERY_HISTORY, Setting, Snapshot, USER, Viewer,
+};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +52,8 @@ pub struct Caller {
     /// What the caller's statements read in place of the newest snapshot, in a transaction that changes nothing.
     #[serde(skip)]
     pub snapshot: Option<SnapshotId>,
+    #[serde(skip)]
+    pub clock: Clock,
 }
 
 impl Caller {
@@ -65,6 +69,7 @@ impl Caller {
             directory: None,
             statement_timeout: None,
             snapshot: None,
+            clock: Clock::default(),
         }
     }
 
@@ -191,6 +196,10 @@ impl Viewer for Caller {
         let names = self.groups.iter().chain([&self.name]);
         let spellings = names.flat_map(|name| ["", USER, GROUP].map(|prefix| format!("{prefix}{name}")));
         spellings.filter(|grantee| self.is(grantee)).collect()
+    }
+
+    fn clock(&self) -> Clock {
+        self.clock.clone()
     }
 
     fn issuer(&self) -> Issuer {

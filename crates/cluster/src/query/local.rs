@@ -57,7 +57,7 @@ impl Coordinator {
 
     /// What `now()` was in the query that this update is of.
     pub fn now_of(&self, sql: &str, update: &Update, caller: &Caller) -> Result<std::time::SystemTime> {
-        Ok(super::Bookmark::open(&update.resume, &self.catalog.secret(), sql, caller)?.asked)
+        Ok(caller.now(super::Bookmark::open(&update.resume, &self.catalog.secret(), sql, caller)?.asked))
     }
 
     /// Works something out about a statement, from the tables that its plan would see.

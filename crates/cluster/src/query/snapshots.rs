@@ -14,20 +14,19 @@ use crate::{Caller, Coordinator, Role};
 pub struct SnapshotId {
     version: u64,
     fingerprint: Fingerprint,
-    taken: SystemTime,
 }
 
 impl Caller {
-    /// What `now()` is in a statement that was asked then. It stands still with a transaction's snapshot.
+    /// What `now()` is in a statement that was asked then. It stands still in a transaction.
     pub(super) fn now(&self, asked: SystemTime) -> SystemTime {
-        self.snapshot.map_or(asked, |id| id.taken)
+        self.clock.now.unwrap_or(asked)
     }
 }
 
 impl Coordinator {
     pub async fn newest_snapshot_id(&self) -> Result<SnapshotId> {
         let version = self.newest_snapshot(false).await?.version;
-        Ok(SnapshotId { version, fingerprint: self.catalog.fingerprint(version), taken: SystemTime::now() })
+        Ok(SnapshotId { version, fingerprint: self.catalog.fingerprint(version) })
     }
 
     pub(super) async fn snapshot_for(&self, caller: &Caller, may_leave: bool) -> Result<Arc<Snapshot>> {
@@ -56,20 +55,13 @@ impl Coordinator {
     }
 
     pub(super) async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
-        let id = SnapshotId {
-            version: bookmark.snapshot,
-            fingerprint: bookmark.fingerprint,
-            taken: bookmark.asked,
-        };
+        let id = SnapshotId { version: bookmark.snapshot, fingerprint: bookmark.fingerprint };
         let snapshot = self.snapshot_at(id).await?;
         let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
         Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
-    async fn snapshot_at(
-        &self,
-        SnapshotId { version, fingerprint, .. }: SnapshotId,
-    ) -> Result<Arc<Snapshot>> {
+    async fn snapshot_at(&self, SnapshotId { version, fingerprint }: SnapshotId) -> Result<Arc<Snapshot>> {
         let snapshot = self.catalog.at(version).await?;
         if !self.catalog.fingerprint(snapshot.version).matches(fingerprint) {
             let message =

@@ -15,7 +15,7 @@ use ballpark_sql::shorthand::text_of;
 use ballpark_sql::{
     column_type_name, names_in, normalize, require_same_relation, require_writable, table_name,
 };
-use ballpark_storage::{LogicalType, stored_field};
+use ballpark_storage::{LogicalType, local_unless_instant, stored_field};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTable, CreateTableOptions, ObjectName, SqlOption,
@@ -70,7 +70,7 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
 fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
     let instant = ballpark_sql::has_zone(&column.data_type).then_some(LogicalType::Instant);
     let logical = instant.or(LogicalType::named(&column.data_type.to_string()));
-    stored_field(normalize(&column.name), stored, logical)
+    local_unless_instant(stored_field(normalize(&column.name), stored, logical))
 }
 
 /// The shard key and the time column.

@@ -47,8 +47,12 @@ pub fn has_offset(value: &[u8]) -> bool {
         && str::from_utf8(value).is_ok_and(ballpark_sql::dialect::has_zone)
 }
 
-/// The type of such a parameter beside an instant. Any other timestamp may be one too, from a release that did not mark them,
-/// so there the offset is not dropped, and is refused.
+/// The type of such a parameter beside a timestamp. One that is unmarked may be an instant or not, so there it has none, and
+/// its offset is refused.
 pub fn type_for_offset(inferred: &ParameterType) -> Option<Type> {
-    (inferred.is_beside_timestamp() && inferred.time_kind? != TimeKind::Local).then_some(Type::TIMESTAMPTZ)
+    match inferred.time_kind.filter(|_| inferred.is_beside_timestamp())? {
+        TimeKind::Local => Some(Type::TIMESTAMP),
+        TimeKind::Unmarked => None,
+        TimeKind::Instant | TimeKind::StatedInstant => Some(Type::TIMESTAMPTZ),
+    }
 }

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::pg_catalog;
-use super::settings::{Assignment, READ_ONLY, boolean};
+use super::settings::{Assignment, READ_ONLY, boolean, east_of_utc};
 use crate::text;
 
 pub enum Command {
@@ -122,10 +122,12 @@ fn assignments(words: &[&str], ends_in_default: bool, is_local: bool) -> Option<
         ["transaction", rest @ ..] => modes(rest, true),
         ["characteristics", "as", "transaction", rest @ ..] => modes(rest, false),
         ["constraints", _, when @ ("deferred" | "immediate")] => one("constraints", &[when]),
-        ["time", "zone", "local"] => one("timezone", &["UTC"]),
+        ["time", "zone", "local"] => Some(vec![Assignment::new("timezone", None, is_local)]),
         ["time", "zone", "interval", offset]
         | ["time", "zone", "interval", offset, "hour"]
-        | ["time", "zone", "interval", offset, "hour", "to", "minute"] => one("timezone", &[offset]),
+        | ["time", "zone", "interval", offset, "hour", "to", "minute"] => {
+            one("timezone", &[&east_of_utc(offset)])
+        }
         ["time", "zone", zone @ ..] => one("timezone", zone),
         ["authorization", user] | ["session", "authorization", user] => one("session_authorization", &[user]),
         ["role", role] => one("role", &[role]),

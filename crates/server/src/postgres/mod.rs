@@ -36,6 +36,7 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::ParameterStatus;
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -89,6 +90,7 @@ impl Postgres {
         let cancels = self.gateway.coordinator.interruptible(key);
         let mut conversation = Conversation {
             wire,
+            told_zone: settings.time_zone().into(),
             session: Session::new(self.gateway.clone(), earshot, token, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
@@ -107,6 +109,8 @@ impl Postgres {
 struct Conversation {
     wire: Wire,
     session: Session,
+    /// The time zone that the client was last told of. Drivers show binary instants in it.
+    told_zone: String,
     cancels: Interruptible,
     cancel: Cancel,
     statements: HashMap<String, Prepared>,
@@ -305,6 +309,11 @@ impl Conversation {
             self.portals.clear();
         }
         _ = (self.make_room(0), self.make_room_for_rows(None));
+        if self.told_zone != self.session.time_zone() {
+            self.told_zone = self.session.time_zone().into();
+            let setting = ParameterStatus::new("TimeZone".into(), self.told_zone.clone());
+            self.wire.send(Out::ParameterStatus(setting)).await?;
+        }
         self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(self.session.status()))).await?;
         self.wire.flush().await
     }
@@ -634,7 +643,7 @@ impl Conversation {
         for piece in pieces(rows, self.cancel.clone()) {
             let piece = piece?;
             values::require_no_zero_bytes(&piece, formats)?;
-            for row in values::rows(&piece, formats)? {
+            for row in values::rows(&piece, formats, self.session.zone()?.as_ref())? {
                 self.wire.send(Out::DataRow(row)).await?;
             }
         }
@@ -649,7 +658,7 @@ impl Conversation {
         let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
         let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
         for piece in pieces(rows, self.cancel.clone()) {
-            for row in values::rows(&piece?, &[code])? {
+            for row in values::rows(&piece?, &[code], self.session.zone()?.as_ref())? {
                 self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
             }
         }

@@ -1,14 +1,15 @@
 //! One PostgreSQL connection's state, and what each command does to it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::Setting;
+use ballpark_catalog::{Clock, Setting};
 use ballpark_cluster::{Caller, Cancellation, Unread};
 use ballpark_error::{Error, Result};
 use ballpark_sql::{ParameterType, TimeKind};
+use ballpark_timezone::Zone;
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
@@ -154,6 +155,7 @@ impl Session {
         Ok(Caller {
             statement_timeout: self.settings.statement_timeout()?,
             snapshot: self.transaction.snapshot,
+            clock: Clock { zone: self.settings.zone(), now: self.transaction.began },
             address: self.earshot.address(),
             transaction: Some(self.transaction.place(&self.settings, next)),
             ..caller
@@ -190,6 +192,7 @@ impl Session {
     }
 
     pub async fn run(&mut self, sql: &str, next: Next, cancellation: &Cancellation) -> Result<Reply> {
+        self.transaction.began.get_or_insert_with(SystemTime::now);
         let caller = self.caller(next)?;
         Ok(match Command::of(sql)? {
             // If a mode is refused, the transaction has begun and failed. A script's next statements must not run outside one.
@@ -300,7 +303,17 @@ impl Session {
     }
 
     pub fn sees_instants(&self) -> bool {
-        self.settings.has_local_client
+        self.settings.sees_instants()
+    }
+
+    /// As the client is told it.
+    pub fn time_zone(&self) -> &str {
+        self.settings.time_zone()
+    }
+
+    /// That in which instants are written, unless it is UTC.
+    pub fn zone(&self) -> Result<Option<Zone>> {
+        self.settings.zone().as_deref().map(Zone::named).transpose()
     }
 
     /// For each of a statement's parameters, the type that its place gives it.

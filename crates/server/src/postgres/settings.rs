@@ -19,6 +19,7 @@ pub const READ_ONLY: &str = "transaction_read_only";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+const TIME_ZONE: &str = "timezone";
 const TIMEOUT: &str = "statement_timeout";
 /// Each savepoint keeps a copy of every value.
 const LONGEST_VALUE: usize = 100;
@@ -62,7 +63,7 @@ const HARMLESS: [&str; 33] = [
 ];
 
 /// The values that describe Ballpark, whatever has been set.
-const FIXED: [(&str, &str); 10] = [
+const FIXED: [(&str, &str); 9] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
     ("extra_float_digits", "3"),
@@ -72,7 +73,6 @@ const FIXED: [(&str, &str); 10] = [
     ("search_path", "public"),
     ("server_version", SERVER_VERSION),
     ("standard_conforming_strings", "on"),
-    ("timezone", "UTC"),
 ];
 
 /// The present values of PostgreSQL's own settings, by name.
@@ -131,7 +131,7 @@ pub struct Settings {
     session: BTreeMap<String, Option<String>>,
     local: BTreeMap<String, Option<String>>,
     /// Whether the client takes a timestamp with no zone for a time outside UTC, as JDBC does on such a machine.
-    pub has_local_client: bool,
+    has_local_client: bool,
 }
 
 impl Settings {
@@ -143,12 +143,13 @@ impl Settings {
             let (name, value) = option.split_once('=').unwrap_or((option, ""));
             (name.replace('-', "_"), value)
         });
-        // JDBC sends its machine's zone unasked, always beside this DateStyle, and has no way to leave it out. The reply
-        // tells it that the session is in UTC. A zone that a user has asked for, as by PGTZ, is judged like a SET.
+        // JDBC sends its machine's zone unasked, always beside this DateStyle, and has no way to leave it out. So a
+        // zone in its options comes before that one.
         let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style == "ISO");
+        let names_zone = options.clone().any(|(name, _)| name.eq_ignore_ascii_case(TIME_ZONE));
         let is_setting = |name: &str| match name {
             "user" | "database" | "options" => false,
-            "TimeZone" => !is_jdbc,
+            "TimeZone" => !(is_jdbc && names_zone),
             _ => !name.starts_with("_pq_."),
         };
         let others = parameters.iter().filter(|(name, _)| is_setting(name));
@@ -209,6 +210,21 @@ impl Settings {
         self.get(TIMEOUT).map_or(Ok(None), timeout)
     }
 
+    /// As the client has spelled it.
+    pub fn time_zone(&self) -> &str {
+        self.get(TIME_ZONE).unwrap_or("UTC")
+    }
+
+    /// As SQL names it, unless it is UTC.
+    pub fn zone(&self) -> Option<String> {
+        self.get(TIME_ZONE).filter(|zone| *zone != "UTC").and_then(zone_in_sql)
+    }
+
+    /// Whether the client would misread an instant that came without a zone.
+    pub fn sees_instants(&self) -> bool {
+        self.has_local_client || self.time_zone() != "UTC"
+    }
+
     /// Starts from the precision that an admin has set for the user.
     pub fn precision(&self, usual: Precision) -> Result<Precision> {
         SETTINGS.iter().try_fold(usual, |precision, name| {
@@ -221,6 +237,7 @@ impl Settings {
         let mut shown = Shown::from([("application_name", String::new())]);
         shown.extend(HARMLESS.into_iter().filter_map(|name| Some((name, self.get(name)?.into()))));
         shown.extend(FIXED.map(|(name, value)| (name, value.into())));
+        shown.insert(TIME_ZONE, self.time_zone().into());
         shown.insert(READ_ONLY, on_or_off(self.is_read_only()));
         shown.insert(DEFAULT_READ_ONLY, self.get(DEFAULT_READ_ONLY).unwrap_or("off").into());
         shown.insert(ISOLATION, self.isolation().name().into());
@@ -253,6 +270,7 @@ enum Rule {
     ReadOnly,
     Isolation,
     Timeout,
+    TimeZone,
     /// Only a value that describes what Ballpark does anyway is accepted.
     Fixed {
         accepts: fn(&str) -> bool,
@@ -269,6 +287,7 @@ impl Rule {
             READ_ONLY | DEFAULT_READ_ONLY => Self::ReadOnly,
             ISOLATION | DEFAULT_ISOLATION => Self::Isolation,
             TIMEOUT => Self::Timeout,
+            TIME_ZONE => Self::TimeZone,
             "client_encoding" => fixed(needs_no_conversion, "all text is UTF-8; set it to UTF8"),
             "datestyle" => fixed(is_iso, "dates are written as ISO 8601; for another form, use strftime"),
             "intervalstyle" => fixed(|style| style.eq_ignore_ascii_case("postgres"), "leave it as postgres"),
@@ -280,10 +299,6 @@ impl Rule {
             "standard_conforming_strings" => fixed(
                 |value| boolean(value) == Some(true),
                 "a backslash is an ordinary character; leave it on",
-            ),
-            "timezone" => fixed(
-                is_utc,
-                "every session is in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'",
             ),
             "transaction_timeout" => fixed(|limit| timeout(limit) == Ok(None), "use statement_timeout"),
             _ if HARMLESS.contains(&name) => Self::Harmless,
@@ -311,6 +326,11 @@ impl Rule {
             }
             Self::Precision(own) => Precision::default().with(own, value).map(|_| Some(value.into())),
             Self::Timeout => timeout(value).map(|_| Some(value.into())),
+            Self::TimeZone if is_utc(value) => Ok(Some("UTC".into())),
+            Self::TimeZone => spelled_zone(value).map(Some).ok_or_else(|| {
+                let advice = "name a zone like 'Europe/Oslo', or write SET TIME ZONE INTERVAL '+05:30' for one east of UTC";
+                Error::user("bad_value", format!("{name} cannot be '{value}': {advice}"))
+            }),
             Self::Isolation => match Isolation::named(value) {
                 Some(level) => Ok(Some(level.name().into())),
                 None => Err(Error::user(
@@ -375,6 +395,42 @@ fn is_utc(zone: &str) -> bool {
     is_zero || zone == "z" || Zone::named(&zone).is_ok_and(|zone| zone.is_utc())
 }
 
+/// A zone as PostgreSQL reports it. A number is of hours east of UTC. A bare `+05:30` is refused, since PostgreSQL takes that
+/// for west, and `AT TIME ZONE` here for east.
+fn spelled_zone(value: &str) -> Option<String> {
+    let spelled = match value.parse::<f64>() {
+        Ok(hours) if hours.abs() < 24.0 => {
+            let (sign, minutes) = (if hours < 0.0 { '-' } else { '+' }, (hours.abs() * 60.0).round() as u32);
+            east_of_utc(&format!("{sign}{:02}:{:02}", minutes / 60, minutes % 60))
+        }
+        _ => value.into(),
+    };
+    let zone = Zone::named(&zone_in_sql(&spelled)?).ok()?;
+    Some(zone.iana_name().map_or(spelled, String::from))
+}
+
+/// POSIX's name for the zone of an offset such as `+05:30`.
+pub fn east_of_utc(offset: &str) -> String {
+    match offset.strip_prefix('-') {
+        _ if is_utc(offset) => "UTC".into(),
+        Some(west) => format!("<-{west}>+{west}"),
+        None => format!("<+{0}>-{0}", offset.trim_start_matches('+')),
+    }
+}
+
+/// In POSIX's names, such as the `GMT-09:00` that JDBC sends for Java's `GMT+9`, the offset is west of UTC.
+fn zone_in_sql(name: &str) -> Option<String> {
+    let upper = name.to_uppercase();
+    let posix = upper.split_once('>').map(|(_, offset)| offset);
+    let Some(west) = posix.or(upper.strip_prefix("GMT")).or(upper.strip_prefix("UTC")) else {
+        return (!name.starts_with(['+', '-'])).then(|| name.into());
+    };
+    let (sign, clock) =
+        west.strip_prefix('-').map_or(('-', west.trim_start_matches('+')), |east| ('+', east));
+    let (hours, minutes) = clock.split_once(':').unwrap_or((clock, "00"));
+    Some(format!("{sign}{hours:0>2}:{minutes}"))
+}
+
 /// SQL_ASCII asks for the server's bytes as they are. psql does so in the C locale.
 fn needs_no_conversion(encoding: &str) -> bool {
     let name = encoding.replace(|it: char| !it.is_ascii_alphanumeric(), "").to_lowercase();
@@ -405,11 +461,13 @@ mod tests {
     }
 
     #[test]
-    fn only_the_zone_that_jdbc_sends_unasked_is_let_through() {
-        let (style, zone) = (("DateStyle", "ISO"), ("TimeZone", "Asia/Tokyo"));
-        assert!(at_startup(&[style, zone]).is_ok());
-        assert!(at_startup(&[zone]).is_err());
-        assert!(at_startup(&[style, zone, ("options", "-c TimeZone=Asia/Tokyo")]).is_err());
+    fn the_zone_that_jdbc_sends_unasked_holds_unless_its_options_name_another() {
+        let zone = |sent, options| {
+            at_startup(&[("DateStyle", "ISO"), ("TimeZone", sent), ("options", options)]).unwrap().zone()
+        };
+        assert_eq!(zone("Asia/Tokyo", "").unwrap(), "Asia/Tokyo");
+        assert_eq!(zone("GMT-09:30", "").unwrap(), "+09:30");
+        assert_eq!(zone("Asia/Tokyo", "-c TimeZone=UTC"), None);
     }
 
     #[test]

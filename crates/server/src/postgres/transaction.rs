@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ballpark_cluster::{Draft, Effect, InTransaction, SnapshotId};
 use ballpark_error::{Error, Result};
@@ -21,6 +22,8 @@ const LONGEST_NAME: usize = 63;
 pub struct Transaction {
     /// Whether a BEGIN has made it outlast its batch.
     pub is_begun: bool,
+    /// When its first statement ran, which is `now()` in all of them.
+    pub began: Option<SystemTime>,
     /// Whether a statement has failed since that BEGIN. A COMMIT then rolls back.
     pub has_failed: bool,
     /// Whether it has read or changed a table. Its isolation level is then settled.

@@ -4,12 +4,15 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, Date32Type, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+    TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
 use ballpark_error::{Error, Result};
 use ballpark_sql::TimeKind;
+use ballpark_timezone::Zone;
 use bytes::{Buf, BufMut, BytesMut};
+use chrono::Datelike;
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
@@ -103,11 +106,11 @@ pub fn require_no_zero_bytes(batch: &RecordBatch, formats: &[i16]) -> Result<()>
     Ok(())
 }
 
-pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
+pub fn rows(batch: &RecordBatch, formats: &[i16], zone: Option<&Zone>) -> Result<Vec<DataRow>> {
     cells::require_writable(batch)?;
     let mut rows = vec![BytesMut::new(); batch.num_rows()];
     for (at, array) in batch.columns().iter().enumerate() {
-        let encode = if is_binary(formats, at) { binary(array)? } else { textual(array)? };
+        let encode = if is_binary(formats, at) { binary(array)? } else { textual(array, zone)? };
         let nulls = array.logical_nulls();
         for (row, out) in rows.iter_mut().enumerate() {
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
@@ -124,15 +127,49 @@ pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
 
 type Encode<'a> = Box<dyn Fn(usize) -> Result<Vec<u8>> + 'a>;
 
-fn textual(array: &ArrayRef) -> Result<Encode<'_>> {
-    let options = FormatOptions::new()
-        .with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"))
-        .with_timestamp_tz_format(Some("%Y-%m-%d %H:%M:%S%.f%:z"));
-    let text = cells::texts(array, &options)?;
+fn textual<'a>(array: &'a ArrayRef, zone: Option<&'a Zone>) -> Result<Encode<'a>> {
+    let text = cells::texts(array, &FormatOptions::new())?;
     Ok(match array.data_type() {
+        DataType::Date32 | DataType::Timestamp(..) => Box::new(move |row| {
+            let finite = cells::infinity(array, row).is_none().then(|| time_text(array, row, zone));
+            Ok(finite.flatten().map_or_else(|| text(row), Ok)?.into())
+        }),
         DataType::Boolean => Box::new(|row| Ok(if array.as_boolean().value(row) { "t" } else { "f" }.into())),
         kind if kind.is_floating() => Box::new(move |row| Ok(text(row)?.replace("inf", "Infinity").into())),
         _ => Box::new(move |row| Ok(text(row)?.into())),
+    })
+}
+
+/// A date or a timestamp. A year has no sign, and one before the first is counted back as BC.
+fn time_text(array: &ArrayRef, row: usize, zone: Option<&Zone>) -> Option<String> {
+    let (mut time, mut offset) = (
+        match array.data_type() {
+            DataType::Timestamp(TimeUnit::Second, _) => {
+                array.as_primitive::<TimestampSecondType>().value_as_datetime(row)
+            }
+            DataType::Timestamp(TimeUnit::Millisecond, _) => {
+                array.as_primitive::<TimestampMillisecondType>().value_as_datetime(row)
+            }
+            DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                array.as_primitive::<TimestampMicrosecondType>().value_as_datetime(row)
+            }
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+                array.as_primitive::<TimestampNanosecondType>().value_as_datetime(row)
+            }
+            _ => array.as_primitive::<Date32Type>().value_as_datetime(row),
+        }?,
+        String::new(),
+    );
+    if let DataType::Timestamp(_, Some(_)) = array.data_type() {
+        let instant = time.and_utc().timestamp_micros();
+        offset = zone.map_or("+00:00".into(), |zone| zone.offset_text(instant));
+        time = zone.map_or(Some(time), |zone| timestamp_us_to_datetime(zone.local_time(instant)?))?;
+    }
+    let (is_common_era, year) = time.year_ce();
+    let (month, day, era) = (time.month(), time.day(), if is_common_era { "" } else { " BC" });
+    Some(match array.data_type() {
+        DataType::Date32 => format!("{year:04}-{month:02}-{day:02}{era}"),
+        _ => format!("{year:04}-{month:02}-{day:02} {}{offset}{era}", time.time()),
     })
 }
 
@@ -178,7 +215,7 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
             let text = cells::texts(array, &FormatOptions::new())?;
             Box::new(move |row| Ok(write_numeric(&text(row)?)))
         }
-        _ => textual(array)?,
+        _ => textual(array, None)?,
     })
 }
 
@@ -225,7 +262,8 @@ fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
             date32_to_datetime(bytes.try_get_i32().ok()?.checked_add(EPOCH_DAYS)?)?.date().to_string()
         }
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            timestamp_us_to_datetime(bytes.try_get_i64().ok()?.checked_add(EPOCH_MICROS)?)?.to_string()
+            let time = timestamp_us_to_datetime(bytes.try_get_i64().ok()?.checked_add(EPOCH_MICROS)?)?;
+            format!("{time}{}", if *kind == Type::TIMESTAMPTZ { "+00" } else { "" })
         }
         Type::TIME => time64us_to_time(bytes.try_get_i64().ok()?)?.to_string(),
         Type::INTERVAL => {

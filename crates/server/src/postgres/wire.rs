@@ -94,6 +94,7 @@ pub async fn greet(
     client.set_pid_and_secret_key(key.connection, secret);
     let mut parameters = DefaultServerParameterProvider::default();
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
+    parameters.time_zone = settings.time_zone().into();
     parameters.is_superuser = false;
     parameters.default_transaction_read_only = settings.is_read_only();
     finish_authentication(&mut client, &parameters).await?;

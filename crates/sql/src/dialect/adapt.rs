@@ -316,6 +316,12 @@ impl Adapter {
                 ("text_for_instant" | "text_for_column", [time]) if !self.type_of(time).is_string() => {
                     return Ok(time.clone());
                 }
+                // The cast around it reads a word such as `infinity`.
+                ("text_for_instant", [word])
+                    if text_of(word).is_some_and(|it| !it.contains(|it: char| it.is_ascii_digit())) =>
+                {
+                    return Ok(word.clone());
+                }
                 // DataFusion plans SUBSTR as syntax, and so does not look it up by its name.
                 ("substr", _) => call.func = TextFunction::Substr.udf().into(),
                 ("to_hex", [number]) if self.type_of(number).is_integer() => {

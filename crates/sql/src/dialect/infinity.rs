@@ -25,6 +25,8 @@ use crate::columns::facts::stored_range;
 const MOST_DAYS: i64 = 95_000_000;
 /// These only choose among their arguments.
 const CHOOSERS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "struct"];
+/// These give an infinity back as it is.
+const KEEPERS: [&str; 3] = ["labelled", "time_in_zone", "instant_in_zone"];
 
 /// Of a plan whose casts are all written out.
 pub fn guard(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -114,7 +116,7 @@ fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
         Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => {
             vec![&mut binary.left, &mut binary.right]
         }
-        Expr::ScalarFunction(call) if !CHOOSERS.contains(&call.name()) && call.name() != "labelled" => {
+        Expr::ScalarFunction(call) if !CHOOSERS.contains(&call.name()) && !KEEPERS.contains(&call.name()) => {
             call.args.iter_mut().collect()
         }
         Expr::AggregateFunction(call) if call.func.name() == "quantile_cont" => {

@@ -36,6 +36,7 @@ mod patterns;
 mod picks;
 mod quantile;
 mod refusals;
+mod session_zone;
 mod sliding;
 mod spans;
 mod spelling;
@@ -78,6 +79,7 @@ pub use lossless::{Lossless, outgrows_float};
 pub(crate) use numbers::{follow_numbers, label_of};
 use picks::Pick;
 pub use quantile::{Quantile, Quantiles};
+pub use session_zone::write_out_zone;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval, has_zone};
 pub use stepwise::in_steps;
@@ -85,7 +87,7 @@ use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
-pub use zones::TimeInZone;
+pub use zones::{InZone, TimeInZone};
 
 /// The type of a sum of integers, and of the unscaled integers of decimals.
 pub const EXACT_SUM: DataType = DataType::Decimal128(38, 0);
@@ -139,6 +141,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Mended::all(),
         Hyperbolic::all(),
         [TimeInZone.into()],
+        InZone::ALL.map(ScalarUDF::from),
         stepwise::Stepwise::all()
     )
     .collect()

@@ -17,7 +17,7 @@ use super::{Kernel, is_comparison};
 use crate::Reference;
 use crate::once::has;
 
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const AS_KEYS: &str = "intervals cannot be grouped or matched; take EXTRACT(epoch FROM ..) of them";
 
 impl Adapter {

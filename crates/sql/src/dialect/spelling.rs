@@ -167,11 +167,27 @@ fn unsupported(text: &str, advice: &str) -> Error {
 }
 
 fn in_utc(text: &str) -> Result<String> {
-    let unreadable = || {
+    Ok(parse_in_utc(text)?.naive_utc().to_string())
+}
+
+fn parse_in_utc(text: &str) -> Result<chrono::DateTime<chrono::Utc>> {
+    parse_instant_in_sql(text).ok_or_else(|| {
         let advice = "write one like 2024-02-29 13:05:00 Europe/Oslo";
         Error::user("bad_value", format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
+    })
+}
+
+/// Its microseconds since 1970, and whether it says its zone. If it does, they are those of its instant.
+pub(super) fn read_time(text: &str) -> Result<(i64, bool)> {
+    let text = text.trim();
+    let whole: Cow<str> = match date_before_offset(text) {
+        Some(date) => format!("{date} 00:00:00{}", text[date.len()..].trim_start()).into(),
+        None if lacks_seconds(text) => format!("{text}:00").into(),
+        None => text.into(),
     };
-    Ok(parse_instant_in_sql(text).ok_or_else(unreadable)?.naive_utc().to_string())
+    let after_date = whole.get("2026-04-01T".len()..).unwrap_or_default();
+    let says_zone = after_date.contains(|it: char| !it.is_ascii_digit() && !":.".contains(it));
+    Ok((parse_in_utc(&whole)?.timestamp_micros(), says_zone))
 }
 
 fn escaped(byte: u8) -> String {

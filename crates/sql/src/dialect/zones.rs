@@ -2,24 +2,34 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{AsArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use ballpark_error::{Error, Result};
 use ballpark_timezone::Zone;
-use datafusion::common::not_impl_err;
+use chrono::{DateTime, Months};
+use datafusion::common::{ScalarValue, not_impl_err};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 
 use super::adapt::Adapter;
-use super::{Spelling, TIMESTAMP};
+use super::spans::INTERVAL;
+use super::spelling::read_time;
+use super::{DAY, Period, Spelling, TIMESTAMP};
 
 /// `time_in_zone(instant, zone)`, which `AT TIME ZONE` is written out as. Each row may have a zone of its own.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct TimeInZone;
+
+impl TimeInZone {
+    pub fn of(instant: Expr, zone: &str) -> Expr {
+        ScalarUDF::from(Self).call(vec![instant, lit(ScalarValue::Utf8View(Some(zone.into())))])
+    }
+}
 
 impl ScalarUDFImpl for TimeInZone {
     fn name(&self) -> &str {
@@ -55,7 +65,140 @@ impl ScalarUDFImpl for TimeInZone {
 }
 
 fn local_time(zone: &Zone, instant: i64) -> Result<i64> {
-    zone.local_time(instant).ok_or_else(|| Error::user("overflow", "a local time lies outside the calendar"))
+    if is_infinite(instant) { Ok(instant) } else { zone.local_time(instant).ok_or_else(outside) }
+}
+
+fn instant_of(zone: &Zone, time: i64) -> Result<i64> {
+    if is_infinite(time) { Ok(time) } else { zone.instant_of(time).ok_or_else(outside) }
+}
+
+fn is_infinite(time: i64) -> bool {
+    time.saturating_abs() == i64::MAX
+}
+
+fn outside() -> Error {
+    Error::user("overflow", "a local time lies outside the calendar")
+}
+
+/// What a session's zone is written out as. That is the last argument of each, and a constant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum InZone {
+    /// Of a local time, or of a text, which may have a zone of its own.
+    Instant,
+    /// An instant and an interval, whose months and days are added by the zone's clocks.
+    Sum,
+    /// These keep the offset of their instant, so an hour that the clocks repeat stays two hours.
+    StartOfMinute,
+    StartOfHour,
+    /// An instant as its local time and its offset.
+    Text,
+}
+
+impl InZone {
+    pub const ALL: [Self; 5] = [Self::Instant, Self::Sum, Self::StartOfMinute, Self::StartOfHour, Self::Text];
+
+    pub fn of(self, mut args: Vec<Expr>, zone: &str) -> Expr {
+        args.push(lit(zone));
+        ScalarUDF::from(self).call(args)
+    }
+
+    /// Of a comparison between the [`Self::Instant`] of a timestamp and a constant. It compares their local times, wherever that
+    /// comes to the same, and so can rule out segments.
+    pub fn compare_locally(value: &mut Expr, constant: &mut Expr) {
+        if let Expr::ScalarFunction(call) = value
+            && let [time, Expr::Literal(ScalarValue::Utf8(Some(zone)), _)] = &mut call.args[..]
+            && let Expr::Literal(ScalarValue::TimestampMicrosecond(Some(instant), None), _) = constant
+            && let Ok(zone) = Zone::named(zone)
+            && !zone.changes_near(*instant)
+            && let Ok(local) = local_time(&zone, *instant)
+        {
+            (*instant, *value) = (local, std::mem::take(time));
+        }
+    }
+
+    fn compute(self, args: &[ArrayRef], zone: &Zone) -> Result<ArrayRef> {
+        if args[0].data_type().is_string() {
+            let read = |text| match read_time(text)? {
+                (instant, true) => Ok(instant),
+                (local, false) => instant_of(zone, local),
+            };
+            let texts = cast(&args[0], &DataType::Utf8View)?;
+            let instants = texts.as_string_view().iter().map(|text| text.map(read).transpose());
+            return Ok(Arc::new(instants.collect::<Result<TimestampMicrosecondArray>>()?));
+        }
+        let times = cast(&args[0], &TIMESTAMP)?;
+        let times = times.as_primitive::<TimestampMicrosecondType>();
+        let start = |period: Period, instant: i64| {
+            instant.checked_sub(local_time(zone, instant)?.rem_euclid(period.length())).ok_or_else(outside)
+        };
+        let instants: TimestampMicrosecondArray = match self {
+            Self::Instant => times.try_unary(|time| instant_of(zone, time))?,
+            Self::StartOfMinute => times.try_unary(|instant| start(Period::Minute, instant))?,
+            Self::StartOfHour => times.try_unary(|instant| start(Period::Hour, instant))?,
+            Self::Sum => {
+                let spans = cast(&args[1], &INTERVAL)?;
+                let pairs = times.iter().zip(spans.as_primitive::<IntervalMonthDayNanoType>());
+                let sums = pairs.map(|(instant, span)| Some(sum(zone, instant?, span?).ok_or_else(outside)));
+                sums.map(Option::transpose).collect::<Result<_>>()?
+            }
+            Self::Text => {
+                let texts = times.iter().map(|instant| instant.map(|it| text(zone, it)).transpose());
+                return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
+            }
+        };
+        Ok(Arc::new(instants))
+    }
+}
+
+fn sum(zone: &Zone, mut instant: i64, span: IntervalMonthDayNano) -> Option<i64> {
+    if span.months != 0 {
+        let time = DateTime::from_timestamp_micros(zone.local_time(instant)?)?;
+        let add = if span.months > 0 { DateTime::checked_add_months } else { DateTime::checked_sub_months };
+        instant = zone.instant_of(add(time, Months::new(span.months.unsigned_abs()))?.timestamp_micros())?;
+    }
+    if span.days != 0 {
+        instant =
+            zone.instant_of(zone.local_time(instant)?.checked_add(DAY.checked_mul(span.days.into())?)?)?;
+    }
+    instant.checked_add(span.nanoseconds / 1000)
+}
+
+fn text(zone: &Zone, instant: i64) -> Result<String> {
+    let time = DateTime::from_timestamp_micros(local_time(zone, instant)?).ok_or_else(outside)?;
+    Ok(Spelling::OfTime.respell(&time.naive_utc().to_string())?.into_owned() + &zone.offset_text(instant))
+}
+
+impl ScalarUDFImpl for InZone {
+    fn name(&self) -> &str {
+        match self {
+            Self::Instant => "instant_in_zone",
+            Self::Sum => "add_in_zone",
+            Self::StartOfMinute => "minute_in_zone",
+            Self::StartOfHour => "hour_in_zone",
+            Self::Text => "text_in_zone",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &ANY
+    }
+
+    fn is_strict(&self) -> bool {
+        true
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Planned<DataType> {
+        Ok(if *self == Self::Text { DataType::Utf8View } else { TIMESTAMP })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Planned<ColumnarValue> {
+        let [args @ .., ColumnarValue::Scalar(ScalarValue::Utf8(Some(zone)))] = &call.args[..] else {
+            return Err(Error::bug("a session's zone is no constant").into());
+        };
+        let args = args.iter().map(|it| it.to_array(call.number_rows)).collect::<Planned<Vec<_>>>()?;
+        Ok(ColumnarValue::Array(self.compute(&args, &Zone::named(zone)?)?))
+    }
 }
 
 fn local_times<'a>(

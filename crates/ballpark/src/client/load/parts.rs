@@ -14,6 +14,7 @@ use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_server::ImportRequest;
 use ballpark_sql::quoted;
+use ballpark_storage::with_local_times;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
@@ -141,7 +142,10 @@ impl Courier<'_> {
 
         // The findings are part of a version, so parts that were read in another notation are given up too.
         let mut staged = client.sources(&name, None).await?.provenance;
-        if client.schema(&name).await?.is_some_and(|schema| schema != self.reading.schema())
+        if client
+            .schema(&name)
+            .await?
+            .is_some_and(|schema| with_local_times(&schema) != with_local_times(&self.reading.schema()))
             || staged.files.iter().any(|(file, version)| wanted.get(file) != Some(version))
         {
             discard().await?;

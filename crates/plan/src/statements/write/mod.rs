@@ -11,7 +11,7 @@ use arrow::datatypes::{FieldRef, Schema};
 use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View};
 use ballpark_error::{Error, Result};
 use ballpark_sql::{Typed, parse, views};
-use ballpark_storage::{LogicalType, stored_field, stored_schema};
+use ballpark_storage::{LogicalType, stored_like, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
@@ -75,7 +75,7 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
         };
     }
     let rows = exactly(parse::prepared(ast::Statement::Query(query.clone()))?, snapshot)?;
-    let stored = |it: &FieldRef| stored_field(it.name(), it.data_type().clone(), LogicalType::marked(it));
+    let stored = |it: &FieldRef| stored_like(it, it.data_type().clone(), LogicalType::marked(it));
     let schema = stored_schema(&Schema::new(Vec::from_iter(rows.schema.fields().iter().map(stored))))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     let closing = closing_copy(&name, query, snapshot)?;

@@ -7,8 +7,8 @@ use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{Projection, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::dialect::{Lossless, Spelling};
-use ballpark_sql::shorthand::{call_on, fill};
-use ballpark_sql::{Scalar, parse, quoted};
+use ballpark_sql::shorthand::{call_on, fill, label};
+use ballpark_sql::{IN_UTC, Scalar, TimeKind, parse, quoted};
 use ballpark_sql::{capitals, normalize, type_name};
 use ballpark_storage::{LogicalType, SegmentId};
 use datafusion::common::plan_err;
@@ -113,6 +113,9 @@ fn cast_cells(rows: &mut SetExpr, columns: &[&Field]) -> Result<()> {
                 };
                 let guard = guard_for(column);
                 for cell in values.rows.iter_mut().filter_map(|row| row.content.get_mut(at)) {
+                    if TimeKind::of(column) == TimeKind::Unmarked {
+                        label(cell, IN_UTC.into());
+                    }
                     if let Some(guard) = &guard {
                         call_on(cell, guard.name(), None);
                     }
@@ -222,11 +225,16 @@ fn where_clause(selection: &Option<ast::Expr>) -> String {
 }
 
 fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
-    let value = guard_for(column).map_or(value.to_string(), |guard| format!("{}({value})", guard.name()));
-    let to = if LogicalType::of(column) == Some(LogicalType::HugeInt) {
-        "HUGEINT".into()
-    } else {
-        type_name(column.data_type())
+    let mut value = value.to_string();
+    if TimeKind::of(column) == TimeKind::Unmarked {
+        value = format!("labelled({value}, '{IN_UTC}')");
+    }
+    if let Some(guard) = guard_for(column) {
+        value = format!("{}({value})", guard.name());
+    }
+    let to = match LogicalType::of(column) {
+        Some(logical @ (LogicalType::HugeInt | LogicalType::Instant)) => logical.name().into(),
+        _ => type_name(column.data_type()),
     };
     format!("CAST({value} AS {to})")
 }
@@ -236,6 +244,7 @@ fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
 fn guard_for(column: &Field) -> Option<ScalarUDF> {
     match (LogicalType::of(column), column.data_type()) {
         (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
+        (Some(LogicalType::Instant), _) => None,
         (_, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
         (None, DataType::Float32) => Some(Lossless::Float.into()),
