@@ -6,4 +6,8 @@
 
 **Cause.** The key of a staging table is made otherwise now, and the former key is tried only for the note of a load that has gone in.
 
-**What is left.** All of it: no fix was tried. Drop the table that is called `t (loading ...)`. A test would need the earlier release's command.
+**Fix.** A long load that finds no parts under its key looks under both former ones, and carries on there, or gives them up if they no longer fit.
+
+**Test.** `test_W68_*` in tests/defects/test_later_loads.py.
+
+**Cost.** Three more requests for a long load.

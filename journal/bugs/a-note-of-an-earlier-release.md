@@ -13,4 +13,4 @@
 **Cost.** One more request for a load with no id.
 
 **Who tried to break it.** A tester who did not write it interrupted a long load of `490106c` just before its last step and just after, and upgraded. The rows were
-in once. After `255d56e`, which left no note, the second case still counts twice.
+in once. After `255d56e`, which left no note, the second case still counts twice. No fix exists: the catalog is then just as a finished load leaves it, after which the same command must load again.

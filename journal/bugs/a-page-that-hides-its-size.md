@@ -7,11 +7,11 @@
 **Cause.** [Only the usual first bytes](a-page-larger-than-memory.md) of a header were looked at. And with gzip, Brotli and framed LZ4 the library decompresses to the end, whatever the header says.
 
 **Fix.** `read/pages.rs` checks the whole header as a footer is checked, and the library gets only those bytes. Pages in those codecs are first decompressed into nothing, up to their claim.
-Counts that lie inside a page's own encoding are not checked.
+The count inside a page of texts in a delta encoding is checked too (`read/deltas.rs`, W39): a forged one ended its reader's process.
 
-**Test.** `test_L04_a_small_page_`, `test_L04_a_page_whose_header_` and `test_sound_pages_` in tests/defects/test_lake.py.
+**Test.** `test_L04_a_small_page_`, `test_L04_a_page_whose_header_` and `test_sound_pages_` in tests/defects/test_lake.py, and `test_W39_*` in test_odd_files.py.
 
-**Cost.** Pages in those three codecs are decompressed twice.
+**Cost.** Pages in those three codecs, or in those encodings, are decompressed twice.
 
 **Who tried to break it.** A tester who did not write it loaded sound files in five codecs and both versions of page, and all were read rightly. No further
 header was forged.

@@ -10,4 +10,5 @@
 
 **Test.** `test_the_record_of_files_and_their_rows_change_together` (random histories on fixed seeds), `test_FA49_*` and `test_FA50_*` in tests/defects/test_sync.py. FA45 has a unit test in `correct/files.rs`.
 
-**Cost.** If a file was loaded twice, and the first load was undone and has left the history, the second cannot be undone. Nothing then tells whether there was a third. A count for each file would, but needs another format.
+**Later.** An undo records for how many other loads it keeps a file, by naming it so many more times, which needs no other format. So the second of two loads can be undone when the first has left the history (FA45).
+With a third load from before the history it is still refused, since that one's version of the file is gone. Two pipes are one file only if their bytes are equal (FC09, in test_later_loads.py).

@@ -6,8 +6,8 @@
 
 **Cause.** A load holds its turn for as long as its sender likes, and one user could have them all.
 
-**Fix.** A user may have all but one.
+**Fix.** A user may have all but one. And a load that has kept the coordinator waiting for a second passes its turn on if another wants it, having spooled what it holds beyond 1 MiB (`load/turns.rs`).
 
 **Test.** tests/defects/test_load_turns.py.
 
-**Cost.** A lone user runs one load fewer at once. Two users can still take every turn between them, and so can one where the coordinator has under 448 MiB, and so only one turn.
+**Cost.** A lone user runs one load fewer at once. A load that has passed its turn on keeps the part of a message that it has received.

@@ -288,7 +288,8 @@ def test_ditto_marks_join_no_rows(up):
 def test_W15_a_field_that_is_quoted_among_bare_numbers_may_be_a_version(up, before):
     cluster, text = up(SMALL), "id,tag\n" + '7,"1.1"\n' * before + '7,"1.10"\n'
     assert "--type tag=VARCHAR" in refusal(cluster, "load", "t", "-", input=text)
-    cluster.run("load", "t", "-", input=text.replace("7", '"7"'))
+    assert "--type tag=VARCHAR" in refusal(cluster, "load", "t", "-", input=text.replace("7", '"7"'))
+    cluster.run("load", "t", "-", "--type", "tag=DOUBLE", input=text)
     assert value(cluster, "SELECT MAX(tag) FROM t") == 1.1
 
 

@@ -1,13 +1,16 @@
-"""No user takes all of a coordinator's turns to load."""
+"""Slow loads keep no other from a coordinator's turns to load."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
+import pytest
 
 
-def test_RB13_one_users_slow_loads_do_not_shut_out_anothers_insert(up):
-    cluster, rows = up("--workers 1 --coordinator-flag=--memory=1024"), pa.record_batch({"a": [1]})
+@pytest.mark.parametrize("memory", [1024, 400])
+def test_RB13_one_users_slow_loads_do_not_shut_out_anothers_insert(up, memory):
+    """The smaller coordinator has only one turn."""
+    cluster, rows = up(f"--workers 1 --coordinator-flag=--memory={memory}"), pa.record_batch({"a": [1]})
     sent, over = threading.Semaphore(0), threading.Event()
     for table in ("t", "feed"):
         cluster.sql(f"CREATE TABLE {table} (a BIGINT)")

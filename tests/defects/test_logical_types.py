@@ -161,8 +161,8 @@ def test_N12_nothing_is_rounded_to_a_numeric_with_no_precision(cluster):
 
 def test_N16_a_float_column_rounds_a_fraction_but_changes_no_whole_part(cluster, tmp_path):
     cluster.sql("CREATE TABLE floats (x FLOAT)")
-    kept = ["0.1", "0.999999999", "16777216.25", "1e20", "1.00000002e20", "3.4028235e38"]
-    for value in [*kept, "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
+    kept = ["0.1", "0.999999999", "12345.67", "59.913868", "1e20", "1.00000002e20", "3.4028235e38"]
+    for value in [*kept, "1234567.89", "16777216.25", "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
         (file := tmp_path / f"x{value}.csv").write_text(f"x\n{value}\n")
         assert (cluster.run("load", "floats", file, check=False).returncode == 0) == (value in kept), value
     assert count(cluster, "floats") == len(kept)

@@ -205,9 +205,15 @@ impl Provenance {
 }
 
 impl Publication {
-    pub(crate) fn check(&self, history: &History, forgotten_files: &[String]) -> Result<()> {
+    /// `before` is what the table is until then.
+    pub(crate) fn check(
+        &self,
+        history: &History,
+        before: &Definition,
+        forgotten_files: &[String],
+    ) -> Result<()> {
         let now = history.latest();
-        new_load(history, &self.table, self.table_id, Some(&self.load_id))?;
+        new_load(history, before, self.table_id, Some(&self.load_id))?;
         let staged = now.table(&self.staging)?;
         if staged.provenance.digest != self.digest
             || (Definition { name: self.table.name.clone(), ..staged.definition() }) != self.table
@@ -269,7 +275,9 @@ impl Correction {
             now.require_unused(&self.table.name)?;
         }
         self.deletions.iter().try_for_each(|it| it.check(now))?;
-        self.publication.iter().try_for_each(|it| it.check(history, &self.forgotten_files))
+        let before =
+            |it: &Publication| if it.table == self.table { table.definition() } else { it.table.clone() };
+        self.publication.iter().try_for_each(|it| it.check(history, &before(it), &self.forgotten_files))
     }
 }
 

@@ -68,7 +68,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
             not_swept(now, *begun)?;
             durable(now, segments)
         }
-        Change::Publish(publication) => publication.check(history, &[]),
+        Change::Publish(publication) => publication.check(history, &publication.table, &[]),
         Change::FormerCorrect { .. } => Err(Error::bug("a correction was offered in a former format")),
         Change::Correct { correction, begun, added, .. } => {
             correction.check(history)?;

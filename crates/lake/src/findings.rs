@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::Schema;
 use serde::{Deserialize, Serialize};
 
 /// No version has one.
 const MARK: char = '\n';
 
-/// Each but the last names its column first.
+/// Each that is of a column names it first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Finding {
     /// It was made VARCHAR for want of any value.
@@ -23,16 +24,84 @@ pub(crate) enum Finding {
     Unit(String, String),
     /// A hash of how numbers and dates were read. The parts of one load must agree in it.
     Notations(u64),
+    /// It was at this place among the table's columns, where a renaming leaves it. Only the record has these.
+    Place(String, usize),
+}
+
+impl Finding {
+    fn column(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Untyped(name) | Self::MaybeVersions(name) | Self::Settled(name) | Self::Unit(name, _) => {
+                Some(name)
+            }
+            Self::Notations(_) | Self::Place(..) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings(pub(crate) BTreeSet<Finding>);
 
 impl Findings {
-    /// All that these versions carry.
-    pub fn recorded<'a>(versions: impl Iterator<Item = &'a String>) -> Self {
-        let read = |version: &String| serde_json::from_str::<Self>(version.split_once(MARK)?.1).ok();
-        Self(versions.filter_map(read).flat_map(|it| it.0).collect())
+    /// All that these versions carry, by the names that the table's columns have now.
+    pub fn recorded<'a>(versions: impl Iterator<Item = &'a String>, table: &Schema) -> Self {
+        let name_now = |at: usize| Some(table.fields().get(at)?.name().clone());
+        Self(versions.flat_map(|version| Self::read(version, name_now).0).collect())
+    }
+
+    /// A recorded version, once its table has only these of its columns.
+    pub fn of_kept(version: &str, table: &Schema, kept: &[usize]) -> String {
+        let found = Self::read(version, |at| kept.contains(&at).then(|| table.field(at).name().clone()));
+        let after = Schema::new(Vec::from_iter(kept.iter().map(|&at| table.field(at).clone())));
+        found.with_places_in(&after).after(without_findings(version))
+    }
+
+    /// Without those of the places that have no name.
+    fn read(version: &str, name_of: impl Fn(usize) -> Option<String>) -> Self {
+        let recorded = version.split_once(MARK).and_then(|(_, it)| serde_json::from_str(it).ok());
+        let Self(all) = recorded.unwrap_or_default();
+        let place_of = |column: &str| {
+            all.iter().find_map(|it| match it {
+                Finding::Place(name, at) if name == column => Some(*at),
+                _ => None,
+            })
+        };
+        let renamed = |mut finding: Finding| {
+            if let Some(name) = finding.column()
+                && let Some(at) = place_of(name)
+            {
+                *name = name_of(at)?;
+            }
+            Some(finding).filter(|it| !matches!(it, Finding::Place(..)))
+        };
+        Self(all.iter().cloned().filter_map(renamed).collect())
+    }
+
+    /// As they are to be recorded.
+    pub fn with_places_in(mut self, table: &Schema) -> Self {
+        let place = |mut finding: Finding| {
+            let name = finding.column()?;
+            Some(Finding::Place(name.clone(), table.column_with_name(name)?.0))
+        };
+        self.0.extend(self.0.clone().into_iter().filter_map(place));
+        self
+    }
+
+    /// For a table that has had files, but never a row. If it has only texts, an earlier release made it from a header.
+    pub fn without_rows(mut self, table: &Schema) -> Self {
+        if self.0.is_empty() && table.fields().iter().all(|it| it.data_type().is_string()) {
+            self.0.extend(table.fields().iter().map(|it| Finding::Untyped(it.name().clone())));
+        }
+        self
+    }
+
+    /// Whether no file has had a value for it. Rows may also come by other ways.
+    pub fn is_untyped(&self, column: &str) -> bool {
+        self.has_open(Finding::Untyped, column)
+    }
+
+    pub fn settle(&mut self, column: &str) {
+        self.0.insert(Finding::Settled(column.into()));
     }
 
     /// Those that hold of a table even once all its rows are replaced.

@@ -52,6 +52,11 @@ pub struct Rewrite {
     pub columns: Vec<Option<Scalar>>,
 }
 
+pub(crate) fn unchanged(table: &Table) -> Vec<Option<Scalar>> {
+    let fields = table.schema.fields().iter().enumerate();
+    fields.map(|(at, field)| Some(Scalar::column(at, field.data_type().clone()))).collect()
+}
+
 impl Rewrite {
     pub fn deletes(&self) -> bool {
         self.columns.is_empty()
@@ -65,6 +70,13 @@ impl Rewrite {
     /// A deletion of the rows that it applies to.
     pub fn deletion(&self) -> Self {
         Self { columns: Vec::new(), ..self.clone() }
+    }
+
+    /// One that adds columns of NULLs, up to so many in all.
+    pub fn widening(table: &Table, width: usize) -> Self {
+        let mut columns = unchanged(table);
+        columns.resize(width, None);
+        Self { schema: table.schema.clone(), condition: None, columns }
     }
 
     /// Whether it adds or drops any.
@@ -84,7 +96,10 @@ impl Rewrite {
         let (mut batches, mut matching) = (Vec::new(), rows.clone());
         if let Some(condition) = &self.condition {
             let matches: BooleanArray = evaluate(condition, rows)?.as_boolean().clone();
-            batches.push(filter_record_batch(rows, &not(&matches)?)?);
+            let (_, mut others, count) = filter_record_batch(rows, &not(&matches)?)?.into_parts();
+            let added = table.fields().iter().skip(others.len());
+            others.extend(added.map(|field| new_null_array(field.data_type(), count)));
+            batches.push(RecordBatch::try_new(table.clone(), others)?);
             matching = filter_record_batch(rows, &matches)?;
         }
         if !self.deletes() && matching.num_rows() > 0 {

@@ -1,20 +1,24 @@
 //! `ballpark export`: a table or an answer, as a Parquet file here or in an object store. It appears whole or not at all.
 
-use std::fs::Permissions;
+use std::fs::{File, Permissions};
 use std::io::{Cursor, Read, Seek, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_server::{Export, Seal};
+use futures::TryStreamExt;
 use reqwest::Method;
+use rustix::fs::{AtFlags, CWD, linkat};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::connection::{Client, send};
 use super::digits::thousands;
+use super::update::Query;
 
 const CHUNKS_AHEAD: usize = 16;
 /// A coordinator drops a client that reads nothing for 30 s, and a busy store can hold up the writer for longer than that.
@@ -37,7 +41,7 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
     if std::fs::metadata(&destination).is_ok_and(|it| !it.is_file()) {
         return Err(Error::user("bad_file", format!("{destination} is not an ordinary file; name one")));
     }
-    let what = match what.trim().contains(char::is_whitespace) {
+    let what = match is_sql(client, &what).await {
         true => Export::Sql(super::files::load_named(client, &what).await?),
         false => Export::Table(what),
     };
@@ -91,6 +95,15 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
     Ok(())
 }
 
+/// A table or a view may have spaces in its name too.
+async fn is_sql(client: &Client, what: &str) -> bool {
+    what.trim().contains(char::is_whitespace)
+        && (ballpark_sql::as_written(what).is_ok() || {
+            let query = Query::new(format!("DESCRIBE {}", ballpark_sql::quoted(what)));
+            client.query(query).try_for_each(async |_| Ok(())).await.is_err()
+        })
+}
+
 fn write(mut file: Download, destination: &str) -> Result<()> {
     if ballpark_lake::is_remote(destination) {
         return ballpark_lake::upload(destination, file);
@@ -104,13 +117,19 @@ fn replace(path: &Path, content: &mut impl Read) -> std::io::Result<()> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let (folder, old) = (path.parent().unwrap_or(&path), path.metadata().ok());
     let mode = Permissions::from_mode(if old.is_some() { 0o600 } else { 0o666 });
-    let mut unfinished = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?;
+    let (mut unfinished, name) = match nameless_in(folder, mode.mode()) {
+        Some(file) => (file, None),
+        None => {
+            let (file, name) = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?.into_parts();
+            (file, Some(name))
+        }
+    };
     std::io::copy(content, &mut unfinished)?;
     if let Some(old) = old {
         // Only root can give a file away. The rights of a group that we cannot give it to must not pass to another.
         _ = fchown(&unfinished, Some(old.uid()), None);
         let kept = if fchown(&unfinished, None, Some(old.gid())).is_ok() { 0o777 } else { 0o707 };
-        unfinished.as_file().set_permissions(Permissions::from_mode(old.mode() & kept))?;
+        unfinished.set_permissions(Permissions::from_mode(old.mode() & kept))?;
         // With an access list, the mode's bits for the group are only the most that the list may give.
         let mut list = vec![0; 64 << 10];
         if let Ok(length) = rustix::fs::getxattr(&path, ACCESS_LIST, &mut list[..]) {
@@ -122,9 +141,29 @@ fn replace(path: &Path, content: &mut impl Read) -> std::io::Result<()> {
             )?;
         }
     }
-    unfinished.as_file().sync_all()?;
-    unfinished.persist(&path)?;
+    unfinished.sync_all()?;
+    let link = |name: &Path| Ok(linkat(CWD, path_of(&unfinished), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+    let name = match name {
+        Some(name) => name,
+        None => tempfile::Builder::new().make_in(folder, link)?.into_temp_path(),
+    };
+    name.persist(&path)?;
     ballpark_storage::sync_name(&path)
+}
+
+/// A file that goes when the process does, however that ends, unless it has been given a name. Not every system has them.
+fn nameless_in(folder: &Path, mode: u32) -> Option<File> {
+    #[cfg(target_os = "linux")]
+    let flags = rustix::fs::OFlags::TMPFILE;
+    // A folder cannot be opened for writing, so this fails.
+    #[cfg(not(target_os = "linux"))]
+    let flags = rustix::fs::OFlags::DIRECTORY;
+    let file = File::options().write(true).mode(mode).custom_flags(flags.bits() as i32).open(folder).ok()?;
+    path_of(&file).exists().then_some(file)
+}
+
+fn path_of(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 type Piece = Box<dyn Read + Send>;
@@ -132,7 +171,7 @@ type Piece = Box<dyn Read + Send>;
 /// Passes the download to its writer. Once the writer has been held up for too long, the rest goes through a temporary file.
 struct Relay {
     sender: mpsc::Sender<Option<Piece>>,
-    overflow: Option<std::fs::File>,
+    overflow: Option<File>,
 }
 
 impl Relay {

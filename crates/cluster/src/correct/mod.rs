@@ -80,7 +80,8 @@ impl Coordinator {
     pub(crate) async fn correct(&self, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
         let correcting = |plan| self.correcting(plan);
         let known = self.catalog.known();
-        let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows());
+        let keeps_columns = plan.becomes.schema == plan.table.schema;
+        let projections = known.projections.iter().filter(|(_, it)| keeps_columns && it.has_all_rows());
         let projections =
             projections.filter_map(|(name, it)| Some((name, correcting(plan.for_projection(it)?))));
         let (mut own, mut projections) = (correcting(plan.clone()), projections.collect_vec());
@@ -195,8 +196,9 @@ impl Coordinator {
             replay::record(rewrite, own.delivery.apart_among(&added), counted_from, may_get_rows_back)
         };
         let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
-        let change =
-            Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
+        let remembered_files =
+            own.plan.rewrite.iter().flat_map(|it| files::after_altering(table, it)).collect();
+        let change = Change::Correct { correction, begun, added, remembered_files, rewrite };
         let change = match &besides.writer {
             Some(writer) => self.after_draft(writer, change).await?,
             None => change,
@@ -232,7 +234,11 @@ impl Coordinator {
         snapshot: &Snapshot,
     ) -> Result<Vec<SegmentId>> {
         let Some(rewrite) = &plan.rewrite else { return Ok(Vec::new()) };
-        let hit = self.examine(table, rewrite, matches, snapshot, delivery).await?;
+        let mut hit = self.examine(table, rewrite, matches, snapshot, delivery).await?;
+        // A load may replace some rows, and give all the others new columns.
+        if plan.becomes.schema.fields().len() > table.schema.fields().len() {
+            hit = table.segments.iter().collect();
+        }
         delivery.build_all(builds(&hit, matches, table, rewrite, snapshot, delivery)).await?;
         Ok(hit.iter().map(|stored| stored.info.id).collect())
     }

@@ -107,6 +107,8 @@ pub(super) struct Without<'a> {
     /// A version from before it, the table's segments then, and the other revisions since.
     pub start: u64,
     pub before: &'a Segments,
+    /// The table then, if the next revision was a load that added columns. Those stay.
+    pub narrower: Option<Arc<Table>>,
     pub others: &'a [Arc<Revision>],
 }
 
@@ -115,7 +117,7 @@ impl Coordinator {
     pub(super) async fn replay<'a>(
         &'a self,
         replay: &mut Replay<'a>,
-        Without { load, start, before, others }: Without<'_>,
+        Without { load, start, before, narrower, others }: Without<'_>,
         table: &Table,
         history: &History,
         now: &Arc<Snapshot>,
@@ -123,6 +125,18 @@ impl Coordinator {
         let versions: Vec<_> = [start].into_iter().chain(others.iter().map(|it| it.version)).collect();
         if replay.done.is_empty() || !versions.starts_with(&replay.done) {
             (replay.done, replay.segments) = (vec![start], last_seen(before.keys(), history)?);
+            if let Some(narrower) = narrower {
+                // An attempt that fails here must begin again.
+                let done = std::mem::take(&mut replay.done);
+                let old = self.with_segments(&narrower, &replay.segments, now).await;
+                let rewrite = Rewrite::widening(&old, table.schema.fields().len());
+                let (mut matches, delivery) =
+                    (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
+                let all = self.examine(&old, &rewrite, &mut matches, now, &delivery).await?;
+                delivery.build_all(alone(builds(&all, &matches, &old, &rewrite, now, &delivery))).await?;
+                (replay.done, replay.segments) = (done, delivery.placed().into_iter().map(stored).collect());
+                replay.deliveries.push(delivery);
+            }
         }
         let own = self.with_segments(table, &last_seen(&load.loaded, history)?, now).await;
         let waiting = &others[replay.done.len() - 1..];
@@ -154,10 +168,7 @@ impl Coordinator {
                 {
                     return Err(too_late("rows that it would bring back have missed an UPDATE to random()"));
                 }
-                // The table's own segments have these very rows, and would make every key look twice as hot.
-                let alone = |build| Build { earlier: Vec::new(), ..build };
-                let builds = builds(&hit, &matches, &rest, &rewrite, now, &delivery);
-                delivery.build_all(builds.into_iter().map(alone).collect()).await?;
+                delivery.build_all(alone(builds(&hit, &matches, &rest, &rewrite, now, &delivery))).await?;
                 hit.iter().for_each(|stored| _ = replay.segments.remove(&stored.info.id));
                 replay.segments.extend(delivery.placed().into_iter().map(stored));
                 replay.segments.extend(changed);
@@ -179,6 +190,11 @@ impl Coordinator {
         let located = self.locate(segments.values().cloned().collect(), now).await;
         Table { segments: located.into_iter().collect(), ..table.clone() }
     }
+}
+
+/// The table's own segments have these very rows, and would make every key look twice as hot.
+fn alone(builds: Vec<Build>) -> Vec<Build> {
+    builds.into_iter().map(|build| Build { earlier: Vec::new(), ..build }).collect()
 }
 
 fn stored(Placed { info, copies }: Placed) -> (SegmentId, Arc<Stored>) {

@@ -61,6 +61,7 @@ impl Coordinator {
         revisions.retain(|revision| revision.version <= now.version);
         let at = revisions.iter().position(|it| it.version == receipt.version).ok_or_else(too_old)?;
         let load = revisions[at].clone();
+        let has_added_columns = self.narrower_before(table, &load).await?.is_some();
 
         let had = same_table(&oldest, table).map(|it| it.provenance.clone()).unwrap_or_default();
         let FileChanges { forgotten, remembered } = files::without(&load, &had, &revisions)?;
@@ -72,7 +73,7 @@ impl Coordinator {
         let is_in_the_way = |it: &Arc<Revision>| {
             it.undone_load.is_some() && load.rewrite.is_some() || it.rewrite.is_some() && !replaced.is_empty()
         };
-        let mut are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
+        let mut are_stale = has_added_columns || standing(&revisions[at + 1..]).iter().any(is_in_the_way);
         // Nor may rows stay away that expired only because of it.
         let (kept, mut unfounded, mut reckoning) = (standing(&revisions), HashSet::new(), None);
         let is_gone = |it: &&Arc<Revision>| {
@@ -102,6 +103,7 @@ impl Coordinator {
                 load: &load,
                 start,
                 before: &self.segments_at(table, start).await?,
+                narrower: self.narrower_before(table, &revisions[first]).await?,
                 others: &others,
             };
             wanted = self.replay(replay, without, table, &history, &now).await?;
@@ -167,6 +169,15 @@ impl Coordinator {
             }
         }
         Ok(wanted)
+    }
+
+    /// The table as it was before a load that added columns. No older segment fits it if any have been added or dropped since.
+    async fn narrower_before(&self, table: &Table, load: &Revision) -> Result<Option<Arc<Table>>> {
+        let differs = |then: &Arc<Table>| then.schema.fields().len() != table.schema.fields().len();
+        if self.table_at(table, load.version).await?.as_ref().is_some_and(differs) {
+            return Err(too_late("its rows have been corrected since"));
+        }
+        Ok(self.table_at(table, load.version - 1).await?.filter(differs))
     }
 
     async fn table_at(&self, table: &Table, version: u64) -> Result<Option<Arc<Table>>> {

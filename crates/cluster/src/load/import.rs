@@ -212,7 +212,8 @@ impl ReadFiles {
     fn read(&self, spool: &Spool, dropped: &CancellationToken) -> Result<u128> {
         let batches = stream::iter(self.reading.batches(self.files.clone(), |_, _| ())).boxed();
         let mut digest = 0;
-        for block in futures::executor::block_on_stream(blocks(batches, self.partitions.unwrap_or(1)).boxed())
+        for block in
+            futures::executor::block_on_stream(blocks(batches, self.partitions.unwrap_or(1), None).boxed())
         {
             if dropped.is_cancelled() {
                 return Err(Error::transient("missing", "the load has ended"));

@@ -32,9 +32,9 @@ mod select;
 #[cfg(test)]
 mod simulation;
 mod spool;
+mod turns;
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Catalog, Definition, Provenance, Snapshot};
@@ -42,7 +42,6 @@ use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::Router;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -56,11 +55,11 @@ pub use self::request::LoadRequest;
 pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;
 pub(crate) use self::spool::{from_ipc, to_ipc};
+use self::turns::{Turn, Turns};
 use crate::{Caller, Cancellation, Coordinator};
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
 const MOST_LOADS_AT_ONCE: usize = 32;
-const LOADS_WAITING: usize = 1024;
 /// Each holds three copies of a block. Without a limit, a slow disk would fill every core with them.
 const MOST_ROUTING_CORES: usize = 8;
 /// Those two take half of this much memory. A coordinator with less has fewer of each.
@@ -90,11 +89,7 @@ pub struct Loaded {
 }
 
 pub(crate) struct Loads {
-    admitted: Semaphore,
-    running: Semaphore,
-    /// A load lasts as long as its sender likes. So each user may have all the turns but one.
-    turns_by_user: Mutex<HashMap<Option<String>, Weak<Semaphore>>>,
-    turns_for_each: usize,
+    turns: Turns,
     /// Shared by all loads: one for each block that is being routed.
     cores: Arc<Semaphore>,
     pub spooler: Arc<Spooler>,
@@ -106,34 +101,13 @@ impl Loads {
     pub fn new(places: Places, spooler: Arc<Spooler>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let share_of = |most: usize| (most * (ballpark_memory::total() >> 20) / AMPLE_MIB).clamp(1, most);
-        let at_once = share_of(MOST_LOADS_AT_ONCE);
         Self {
-            admitted: Semaphore::new(at_once + LOADS_WAITING),
-            running: Semaphore::new(at_once),
-            turns_by_user: Mutex::default(),
-            turns_for_each: (at_once - 1).max(1),
+            turns: Turns::new(share_of(MOST_LOADS_AT_ONCE)),
             cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
             spooler,
             places,
             uncommitted: Uncommitted::default(),
         }
-    }
-
-    /// Waits for a load's turn, which lasts for as long as what is returned.
-    async fn admit(&self, writer: Option<&Caller>) -> Result<impl Sized + use<'_>> {
-        let overloaded =
-            |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
-        let admitted = self.admitted.try_acquire().map_err(overloaded)?;
-        Ok((admitted, self.turns_of(writer).acquire_owned().await, self.running.acquire().await))
-    }
-
-    fn turns_of(&self, writer: Option<&Caller>) -> Arc<Semaphore> {
-        let mut by_user = self.turns_by_user.lock();
-        by_user.retain(|_, turns| turns.strong_count() > 0);
-        let known = by_user.entry(writer.map(|it| it.name.clone())).or_default();
-        let turns = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(self.turns_for_each)));
-        *known = Arc::downgrade(&turns);
-        turns
     }
 }
 
@@ -155,7 +129,7 @@ impl Coordinator {
         rows: Rows<'_>,
         cancellation: &Cancellation,
     ) -> Result<Loaded> {
-        let _turn = self.loads.admit(request.writer.as_ref()).await?;
+        let mut turn = self.loads.turns.wait(request.writer.as_ref()).await?;
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
@@ -172,7 +146,7 @@ impl Coordinator {
         if history.receipt(&table.name, &id).is_some() {
             drop(history);
             let digest = match rows {
-                Rows::Sent(batches) => self.digest(batches, &table).await?,
+                Rows::Sent(batches) => self.digest(batches, &table, &mut turn).await?,
                 Rows::Imported(import) => self.import(&import, &table, None).await?,
             };
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
@@ -195,7 +169,7 @@ impl Coordinator {
         let outcome = async {
             let digest = match rows {
                 Rows::Sent(batches) => {
-                    self.build_sent(batches, &table, snapshot.partitions, &delivery).await?
+                    self.build_sent(batches, &table, snapshot.partitions, &delivery, &mut turn).await?
                 }
                 Rows::Imported(import) => self.import(&import, &table, Some(&delivery)).await?,
             };
@@ -268,6 +242,7 @@ impl Coordinator {
         table: &Definition,
         partitions: u32,
         delivery: &Delivery<'_, Self>,
+        turn: &mut Turn<'_>,
     ) -> Result<u128> {
         let (full, mut to_build) = mpsc::channel(1);
         let building = async {
@@ -278,7 +253,7 @@ impl Coordinator {
             }
             Ok(())
         };
-        let routing = self.disk.unless_stuck(self.route(batches, table, partitions, full));
+        let routing = self.disk.unless_stuck(self.route(batches, table, partitions, full, turn));
         Ok(tokio::try_join!(routing, building)?.0)
     }
 

@@ -22,7 +22,7 @@ impl Coordinator {
         rows: BoxStream<'_, Result<RecordBatch>>,
         snapshot: &Snapshot,
     ) -> Result<(u64, u64)> {
-        let _turn = self.loads.admit(request.writer.as_ref()).await?;
+        let mut turn = self.loads.turns.wait(request.writer.as_ref()).await?;
         request.require_no_namesake(snapshot)?;
         let table = request.definition(snapshot, None)?;
         self.require_hosts(snapshot)?;
@@ -33,7 +33,7 @@ impl Coordinator {
         };
         self.merge_small_segments(draft, id, &table, snapshot).await?;
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
-        let digest = self.build_sent(rows, &table, snapshot.partitions, &delivery).await?;
+        let digest = self.build_sent(rows, &table, snapshot.partitions, &delivery, &mut turn).await?;
         let added = delivery.hand_over(digest);
         let count = added.segments.iter().map(|placed| placed.info.rows).sum();
         if known.is_none() {

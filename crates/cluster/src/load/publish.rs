@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use arrow::datatypes::FieldRef;
 use ballpark_catalog::{
     Change, Definition, HolderChange, NO_TABLE, Placed, Publication, Snapshot, staging_name,
 };
@@ -36,7 +37,7 @@ pub struct Publish {
     /// Whether rows for which the condition of `replacing` does not hold are added too. Otherwise they refuse the load.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_outside_range: bool,
-    /// Whether the table is first given the staged columns that it lacks.
+    /// Whether the table is given the staged columns that it lacks, in the same step.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub adds_columns: bool,
 }
@@ -49,6 +50,15 @@ pub const OUTSIDE_RANGE: &str = "outside_range";
 pub enum Replacing {
     All,
     Where(String),
+}
+
+impl Replacing {
+    fn condition(&self) -> Option<&str> {
+        match self {
+            Self::All => None,
+            Self::Where(condition) => Some(condition),
+        }
+    }
 }
 
 impl Coordinator {
@@ -108,8 +118,12 @@ impl Coordinator {
                 self.require_within_range(&publication, condition).await?;
             }
             self.require_writer(Some(writer), table)?;
-            if adds_columns {
-                self.add_columns(&publication.table, writer).await?;
+            if adds_columns && let Some(new) = self.lacking(&publication.table) {
+                match self.widen(&publication, new, replacing.as_ref(), writer, cancellation).await {
+                    // Another load has brought the same columns meanwhile.
+                    Err(error) if !error.is_transient() && self.lacking(&publication.table).is_none() => {}
+                    outcome => return outcome,
+                }
             }
             cancellation.begin_commit()?;
             match &replacing {
@@ -141,26 +155,41 @@ impl Coordinator {
         self.witness_load(loaded.snapshot).await.map(|()| loaded)
     }
 
-    /// It comes once the rows are staged and have passed every check, so that a load which fails leaves its table as it was.
-    async fn add_columns(&self, wanted: &Definition, writer: &Caller) -> Result<()> {
-        let lacking = || {
-            let has = self.catalog.known().tables.get(&wanted.name)?.schema.clone();
-            wanted.schema.fields().strip_prefix(&has.fields()[..]).filter(|new| !new.is_empty())
-        };
-        let Some(new) = lacking() else { return Ok(()) };
+    /// The last of these columns, if the table has just those before them.
+    fn lacking<'a>(&self, wanted: &'a Definition) -> Option<&'a [FieldRef]> {
+        let has = self.catalog.known().tables.get(&wanted.name)?.schema.clone();
+        wanted.schema.fields().strip_prefix(&has.fields()[..]).filter(|new| !new.is_empty())
+    }
+
+    /// Adds the `new` columns and the staged rows in one commit, so that a load which fails leaves its table as it was.
+    async fn widen(
+        &self,
+        publication: &Publication,
+        new: &[FieldRef],
+        replacing: Option<&Replacing>,
+        writer: &Caller,
+        cancellation: &Cancellation,
+    ) -> Result<bool> {
+        let wanted = &publication.table;
         let additions =
             new.iter().map(|it| format!("ADD COLUMN {} {}", quoted(it.name()), column_type_name(it)));
         let sql = format!("ALTER TABLE {} {}", quoted(&wanted.name), Vec::from_iter(additions).join(", "));
-        let altering = async {
-            let mut plan = correction_in(self.plan(&sql, writer).await?)?;
-            if wanted.schema.fields().strip_suffix(new) != Some(&plan.table.schema.fields()[..]) {
-                return Err(Error::user("table_changed", "the table changed during the load; run it again"));
-            }
-            plan.becomes = wanted.clone();
-            self.correct(&plan, Besides::default()).await
+        // This is planned in any case, since it holds the new columns to the writer's rights and to the table's views.
+        let mut plan = correction_in(self.plan(&sql, writer).await?)?;
+        if let Some(replacing) = replacing {
+            plan = self.plan_deletion(&wanted.name, replacing.condition()).await?;
+        }
+        if wanted.schema.fields().strip_suffix(new) != Some(&plan.table.schema.fields()[..]) {
+            return Err(Error::user("table_changed", "the table changed during the load; run it again"));
+        }
+        plan.becomes = wanted.clone();
+        let besides = Besides {
+            publication: Some(publication.clone()),
+            forgets_files: matches!(replacing, Some(Replacing::All)),
+            cancellation: cancellation.clone(),
+            ..Besides::default()
         };
-        // Another load may have brought the same columns meanwhile.
-        altering.await.map(drop).or_else(|error| if lacking().is_none() { Ok(()) } else { Err(error) })
+        self.correct(&plan, besides).await.map(|_| true)
     }
 
     /// Returns whether it was this call that put the rows in.
@@ -183,10 +212,7 @@ impl Coordinator {
                 outcome => return outcome,
             }
         }
-        let condition = match replacing {
-            Replacing::All => None,
-            Replacing::Where(condition) => Some(condition.as_str()),
-        };
+        let condition = replacing.condition();
         let plan = self.plan_deletion(&publication.table.name, condition).await?;
         let besides = Besides {
             publication: Some(publication),

@@ -7,6 +7,7 @@
 use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take};
@@ -18,15 +19,22 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::digest::digest;
 use super::spool::{Piece, Spool};
+use super::turns::Turn;
 use crate::Coordinator;
 use crate::copies::blocking;
 
 const BLOCK_BYTES: usize = 64 << 20;
 /// What an array costs besides its values, so that a flood of tiny batches fills a block too.
 const ARRAY_OVERHEAD_BYTES: usize = 256;
+
+/// A load passes on a turn that is wanted once it has waited so long for the rows of one block.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// It keeps up to so much of the block meanwhile, so that a small load stays whole.
+const KEPT_BYTES: usize = 1 << 20;
 
 const SMALL_LOAD_ROWS: u64 = 256 << 10;
 
@@ -68,9 +76,10 @@ impl Coordinator {
         table: &Definition,
         partitions: u32,
         full: mpsc::Sender<Spool>,
+        turn: &mut Turn<'_>,
     ) -> Result<u128> {
         let (table, mut digest) = (Arc::new(table.clone()), 0);
-        let mut blocks = pin!(blocks(batches, partitions).peekable());
+        let mut blocks = pin!(blocks(batches, partitions, Some(turn)).peekable());
         loop {
             // Waiting for room first means that at most two spools exist: one filling, one being built.
             let room = full.reserve().await.map_err(Error::bug)?;
@@ -106,8 +115,9 @@ impl Coordinator {
         &self,
         batches: BoxStream<'_, Result<RecordBatch>>,
         table: &Definition,
+        turn: &mut Turn<'_>,
     ) -> Result<u128> {
-        let (mut blocks, mut digest) = (pin!(blocks(batches, 1)), 0);
+        let (mut blocks, mut digest) = (pin!(blocks(batches, 1, Some(turn))), 0);
         while let Some(block) = blocks.next().await {
             let (_core, table) = (self.loads.cores.acquire().await, table.clone());
             digest += blocking(move || digest_of(block?, &table)).await?;
@@ -119,16 +129,35 @@ impl Coordinator {
 pub(super) fn blocks(
     mut batches: BoxStream<'_, Result<RecordBatch>>,
     partitions: u32,
+    mut turn: Option<&mut Turn<'_>>,
 ) -> impl Stream<Item = Result<Block>> {
     let most_rows = block_rows(partitions) as usize;
     async_stream::try_stream! {
         let mut block = Block { is_whole_load: true, ..Block::default() };
-        while let Some(batch) = batches.next().await {
-            let batch = batch?;
+        let mut waited = Duration::ZERO;
+        loop {
+            let batch = if let Some(turn) = &mut turn {
+                if waited >= PATIENCE && turn.is_wanted() {
+                    if block.bytes > KEPT_BYTES {
+                        yield Block { is_whole_load: false, ..mem::take(&mut block) };
+                    }
+                    turn.pass_on().await;
+                    waited = Duration::ZERO;
+                }
+                let (began, batch) = (Instant::now(), timeout(PATIENCE, batches.next()).await);
+                waited += began.elapsed();
+                let Ok(batch) = batch else { continue };
+                batch
+            } else {
+                batches.next().await
+            };
+            let batch = batch.transpose()?;
+            let Some(batch) = batch else { break };
             let mut taken = 0;
             while taken < batch.num_rows() {
                 if block.rows >= most_rows || block.bytes >= BLOCK_BYTES {
                     yield Block { is_whole_load: false, ..mem::take(&mut block) };
+                    waited = Duration::ZERO;
                 }
                 let rest = batch.slice(taken, (most_rows - block.rows).min(batch.num_rows() - taken));
                 let (rows, bytes) = rows_within(rest.columns(), BLOCK_BYTES - block.bytes);

@@ -76,7 +76,7 @@ impl Coordinator {
 impl Sink for Spooler {
     async fn consume(&self, order: &[u8], rows: BoxStream<'static, Result<RecordBatch>>) -> Result<Bytes> {
         let Destination { lease, table, partitions } = postcard::from_bytes(order).map_err(Error::bug)?;
-        let (spool, mut blocks) = (self.create()?, blocks(rows, partitions.unwrap_or(1)).boxed());
+        let (spool, mut blocks) = (self.create()?, blocks(rows, partitions.unwrap_or(1), None).boxed());
         while let Some(block) = blocks.try_next().await? {
             deal(&block.into_rows(&table)?, &table, partitions, &spool)?;
         }

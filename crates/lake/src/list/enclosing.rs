@@ -73,6 +73,13 @@ fn has_log(log: &str, usual: &[&str]) -> Result<Option<bool>> {
             None => answer = None,
         }
     }
+    // A log that is closed still shows in the folder above it.
+    if answer.is_none()
+        && let Some((_, folders)) = if_readable(folder::children(parent(log).unwrap_or_default()))?
+        && folders.iter().any(|it| it == name_of(log))
+    {
+        return Ok(Some(true));
+    }
     Ok(answer)
 }
 

@@ -86,8 +86,10 @@ pub struct Listing {
     searched: Vec<(String, Option<String>)>,
     /// The folders under those that were seen to have the log of a table.
     logged: HashSet<String>,
-    /// The same for Spark's streaming sink, until their files have been sifted.
+    /// The same for Spark's streaming sink.
     sinks: HashSet<String>,
+    /// The files that were named one by one, and may be in a sink.
+    named: Vec<String>,
     /// Files without a name, which last for as long as they are open.
     copies: Vec<std::fs::File>,
 }
@@ -163,6 +165,9 @@ pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
             "load a Delta or Iceberg table by itself, with no other files",
         ));
     }
+    if options.format.is_none() && !listing.is_table() {
+        listing.keep_committed()?;
+    }
     // A shell makes a source of each match, and one may be a link to another.
     if sources.len() > 1 {
         listing.files = folder::once_each("", std::mem::take(&mut listing.files), &mut listing.notes);
@@ -206,6 +211,13 @@ impl Listing {
         files.sort_by(|a, b| a.place.cmp(&b.place));
         self.files.append(&mut files);
         Ok(())
+    }
+
+    fn keep_committed(&mut self) -> Result<()> {
+        let partitions =
+            self.searched.iter().map(|(folder, _)| folder).filter(|it| name_of(it).contains('='));
+        self.sinks.extend(spark::sinks_above(partitions.chain(&self.named).map(String::as_str))?);
+        self.sinks.iter().try_for_each(|sink| spark::keep_committed(sink, &mut self.files, &mut self.notes))
     }
 
     fn search(&mut self, folder: String, pattern: Option<String>) -> Result<Vec<File>> {
@@ -259,13 +271,14 @@ impl Listing {
                 self.search(base, Some(pattern + "/*"))?
             }
             Found::Pattern(base, pattern) => self.search(base, Some(pattern))?,
-            Found::File(file) => vec![file],
+            Found::File(file) => {
+                // Spark gives every file that it writes such a name.
+                self.named.extend(name_of(place).starts_with("part-").then(|| place.into()));
+                vec![file]
+            }
         };
         if options.format.is_none() {
             enclosing::require_no_table(&files, place, &self.logged)?;
-            self.sinks
-                .drain()
-                .try_for_each(|sink| spark::keep_committed(&sink, &mut files, &mut self.notes))?;
         }
         if !options.ignore_folders {
             files.iter_mut().try_for_each(name_constants)?;

@@ -3,16 +3,33 @@
 use std::collections::HashSet;
 
 use ballpark_error::Result;
+use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
-use super::{File, folder, name_of};
+use super::{File, folder, name_of, parent};
 use crate::bad_file;
 use crate::object::read_whole;
+use crate::store::if_readable;
 
 #[derive(Deserialize)]
 struct Entry {
     path: String,
+}
+
+/// The sinks that these files or folders are in, or of which they are partitions.
+pub fn sinks_above<'a>(places: impl Iterator<Item = &'a str>) -> Result<Vec<String>> {
+    let above = |place| {
+        std::iter::successors(parent(place), |it| parent(it))
+            .take_while_inclusive(|it| name_of(it).contains('='))
+    };
+    let mut sinks = Vec::new();
+    for folder in places.flat_map(above).unique() {
+        if if_readable(folder::has_files(&format!("{folder}/_spark_metadata")))? == Some(true) {
+            sinks.push(folder.into());
+        }
+    }
+    Ok(sinks)
 }
 
 /// `files` must have been listed before this is called, so that a file which the log lacks is not one that it has gained since.

@@ -3,6 +3,7 @@
 //! | File | Version |
 //! |---|---|
 //! | Local | `bytes-modified@changed` |
+//! | Piped or downloaded | A hash of its bytes |
 //! | In a store | `ETag@bytes` |
 //! | Of a Delta or Iceberg table | `bytes@fields#stamp^owner` |
 //!
@@ -18,6 +19,14 @@ pub(crate) const VERSION_MARK: char = '@';
 pub(super) const STAMP_MARK: char = '#';
 /// The owner is a hash of the table's folder. Where a file lies does not say whose it is.
 const OWNER_MARK: char = '^';
+
+impl File {
+    /// Whether two recorded versions under one name are of one file. Whatever comes through a pipe has the pipe's name.
+    pub fn is_same(name: &str, one: &str, other: &str) -> bool {
+        let [one, other] = [one, other].map(without_findings);
+        one == other || name.contains("://") || !one.bytes().all(|it| it.is_ascii_hexdigit())
+    }
+}
 
 impl Listing {
     /// Whether a file that it lacks, and that was loaded at a `recorded` version, was one of this source's.

@@ -68,9 +68,12 @@ const FOOTER: [Shape; 9] = [
 
 #[rustfmt::skip]
 const PAGE: [Shape; 8] = [
-    Integer, Integer, Integer, Integer, Struct(&[Integer, Integer, Integer, Integer, STATISTICS]), EMPTY,
+    Integer, Integer, Integer, Integer, Struct(&DATA_PAGE), EMPTY,
     Struct(&DICTIONARY_PAGE), Struct(&SECOND_DATA_PAGE),
 ];
+/// The encodings `DELTA_LENGTH_BYTE_ARRAY` and `DELTA_BYTE_ARRAY`.
+const DELTAS: [u64; 2] = [6, 7];
+const DATA_PAGE: [Shape; 5] = [Integer, Integer, Integer, Integer, STATISTICS];
 const DICTIONARY_PAGE: [Shape; 3] = [Integer, Integer, Flag];
 const SECOND_DATA_PAGE: [Shape; 8] = [Integer, Integer, Integer, Integer, Integer, Integer, Flag, STATISTICS];
 
@@ -112,6 +115,8 @@ pub struct Page {
     pub level_bytes: u64,
     /// If it is a dictionary.
     pub entries: u64,
+    /// Whether it may have texts in a delta encoding.
+    pub has_deltas: bool,
 }
 
 impl Page {
@@ -122,7 +127,11 @@ impl Page {
             (2, I32) => thrift.size().map(|bytes| page.decompressed_bytes = bytes),
             (3, I32) => thrift.size().map(|bytes| page.stored_bytes = bytes),
             (7, STRUCT) => thrift.sizes([1], &DICTIONARY_PAGE).map(|[count]| page.entries = count),
-            (8, STRUCT) => thrift.sizes([5, 6], &SECOND_DATA_PAGE).map(|[a, b]| page.level_bytes = a + b),
+            (5, STRUCT) => thrift.sizes([2], &DATA_PAGE).map(|[it]| page.has_deltas |= DELTAS.contains(&it)),
+            (8, STRUCT) => thrift.sizes([4, 5, 6], &SECOND_DATA_PAGE).map(|[encoding, a, b]| {
+                page.has_deltas |= DELTAS.contains(&encoding);
+                page.level_bytes = a + b;
+            }),
             (2 | 3, _) => None,
             _ => thrift.skip(kind, shape_of(id, &PAGE), 0),
         })?;

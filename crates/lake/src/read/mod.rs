@@ -2,13 +2,16 @@
 
 mod calendar;
 pub(crate) mod csv;
+mod deltas;
 mod encoding;
 mod footer;
+mod gzip;
 pub(crate) mod json;
 pub(crate) mod nested;
 pub(crate) mod notation;
 mod pages;
 pub(crate) mod parquet;
+mod range_index;
 pub(crate) mod sniff;
 pub(crate) mod values;
 

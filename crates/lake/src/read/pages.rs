@@ -11,9 +11,11 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::deltas;
 use super::footer::Page;
 use super::parquet::MOST_READERS;
 use crate::object::Object;
@@ -24,10 +26,13 @@ const USUAL_PAGE_BYTES: usize = 128 << 20;
 const HEADER_BYTES: [u64; 4] = [1 << 10, 32 << 10, 1 << 20, 64 << 20];
 /// An entry of a dictionary takes at most so much once decoded, besides its text.
 const ENTRY_BYTES: u64 = 16;
+/// The same for a text in a delta encoding.
+const LENGTHS_BYTES: u64 = 8;
 
 #[derive(Clone)]
 pub struct Chunks {
     pub object: Arc<Object>,
+    footer: Option<Arc<ParquetMetaData>>,
     /// Where each codec that does not keep to a header's claim is used. A falsified footer may name several for one place.
     unbounded: Arc<[(Unbounded, Range<u64>)]>,
 }
@@ -47,8 +52,7 @@ impl Unbounded {
             Compression::LZ4 => Self::Lz4,
             _ => return None,
         };
-        let start = column.dictionary_page_offset().unwrap_or(column.data_page_offset()) as u64;
-        Some((codec, start..start.saturating_add(column.compressed_size() as u64)))
+        Some((codec, place_of(column)))
     }
 
     /// Other trouble is left for the library to find, since the bytes may be in another format that it knows.
@@ -62,15 +66,39 @@ impl Unbounded {
     }
 }
 
+fn place_of(column: &ColumnChunkMetaData) -> Range<u64> {
+    let start = column.dictionary_page_offset().unwrap_or(column.data_page_offset()) as u64;
+    start..start.saturating_add(column.compressed_size() as u64)
+}
+
+fn columns_in(footer: Option<&ParquetMetaData>) -> impl Iterator<Item = &ColumnChunkMetaData> {
+    footer.into_iter().flat_map(ParquetMetaData::row_groups).flat_map(RowGroupMetaData::columns)
+}
+
 impl Chunks {
-    pub fn new(object: &Arc<Object>, groups: &[RowGroupMetaData]) -> Self {
-        let columns = groups.iter().flat_map(RowGroupMetaData::columns).filter_map(Unbounded::of);
+    pub fn new(object: &Arc<Object>, footer: Option<Arc<ParquetMetaData>>) -> Self {
+        let columns = columns_in(footer.as_deref()).filter_map(Unbounded::of);
         let in_order = columns.sorted_by_key(|(codec, place)| (*codec as u8, place.start));
         let joined = in_order.coalesce(|a, b| match a.0 == b.0 && b.1.start <= a.1.end {
             true => Ok((a.0, a.1.start..a.1.end.max(b.1.end))),
             false => Err((a, b)),
         });
-        Self { object: object.clone(), unbounded: joined.collect() }
+        Self { object: object.clone(), unbounded: joined.collect(), footer }
+    }
+
+    /// Whether the page of so many bytes that begins here has at most so many texts in a delta encoding.
+    fn has_few_deltas(&self, start: u64, bytes: u64, most: u64) -> Result<bool, ParquetError> {
+        let stored = Arc::new(self.get_bytes(start, bytes as usize)?);
+        for column in columns_in(self.footer.as_deref()).filter(|it| place_of(it).contains(&start)) {
+            let alone =
+                column.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0);
+            let alone = alone.set_total_compressed_size(bytes as i64).build()?;
+            let page = SerializedPageReader::new(stored.clone(), &alone, 0, None)?.next().transpose()?;
+            if page.is_some_and(|page| !deltas::has_at_most(most, &page, column.column_descr())) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The header that begins here, unless its page would take more memory than a reader has.
@@ -101,6 +129,13 @@ impl Chunks {
             if codec.gives_over(bytes, stored.take(page.stored_bytes.saturating_sub(page.level_bytes))) {
                 return Err(io::Error::other("a page is larger than its header says"));
             }
+        }
+        if page.has_deltas
+            && !self.has_few_deltas(start, page.header_bytes + page.stored_bytes, most / LENGTHS_BYTES)?
+        {
+            return Err(io::Error::other(
+                "a page is malformed, or has more texts than fit its reader's memory; write it with smaller pages",
+            ));
         }
         header.truncate(page.header_bytes as usize);
         Ok(header)

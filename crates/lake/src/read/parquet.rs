@@ -28,12 +28,13 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use super::calendar::Calendar;
 use super::nested::{Leaf, leaves};
 use super::pages::Chunks;
+use super::range_index::RangeIndex;
 use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD, footer};
 use crate::deleted::DeletedRows;
 use crate::list::Declared;
 use crate::name_mapping::{id_of, unmatched, with_ids};
 use crate::object::Object;
-use crate::reading::{Assembly, Origin};
+use crate::reading::{Assembly, Origin, find};
 use crate::{File, Reading, bad_file, table_file};
 
 pub(super) const MOST_READERS: usize = 8;
@@ -43,6 +44,8 @@ pub struct ParquetFile {
     footer: ArrowReaderMetadata,
     /// The top-level fields, with any ids that their table's name mapping gives them.
     fields: Fields,
+    /// If there is one, it is the last of those.
+    index: Option<RangeIndex>,
 }
 
 /// A leaf, the index of its top-level field, and the column that it fills.
@@ -50,20 +53,27 @@ pub type Bound = (Leaf, usize, usize);
 
 impl ParquetFile {
     pub fn open(object: &Arc<Object>, file: &File, reading: &Reading) -> Result<Self> {
-        let footer = read_footer(&Chunks::new(object, &[]))?;
+        let footer = read_footer(&Chunks::new(object, None))?;
         let groups = footer.metadata().row_groups();
         let rows = footer.metadata().file_metadata().num_rows();
         if groups.iter().map(|group| i128::from(group.num_rows())).sum::<i128>() != rows.into() {
             return Err(bad_file("its footer contradicts itself on the number of rows; write it again"));
         }
-        let (chunks, footer) = (Chunks::new(object, groups), in_safer_types(footer)?);
+        let (chunks, footer) =
+            (Chunks::new(object, Some(footer.metadata().clone())), in_safer_types(footer)?);
         let mut fields = footer.schema().fields().clone();
         if let Some(declared) = &reading.declared {
             fields = matched_to_table(fields, declared, file)?;
         } else if reading.options.format.is_none() {
             table_file::require_plain(file.name(), footer.metadata().file_metadata(), &fields)?;
         }
-        Ok(Self { chunks, footer, fields })
+        let is_lacking = |index: &RangeIndex| {
+            let names = fields.iter().map(|it| it.name()).chain(file.constants.iter().map(|it| &it.0));
+            reading.declared.is_none() && find(names, &index.name).is_none()
+        };
+        let index = RangeIndex::of(footer.metadata().file_metadata()).filter(is_lacking);
+        let fields = fields.iter().cloned().chain(index.as_ref().map(|it| it.field().into())).collect();
+        Ok(Self { chunks, footer, fields, index })
     }
 
     /// Each with the index of its top-level field.
@@ -132,6 +142,8 @@ impl ParquetFile {
     pub fn batches(self, file: &File, assembly: Arc<Assembly>) -> Result<Batches> {
         let bound = bind(self.leaves(&assembly.reading)?, file, &assembly.reading)?;
         let mut roots = bound.iter().map(|(_, root, _)| *root).dedup().collect_vec();
+        let stored_roots = self.fields.len() - usize::from(self.index.is_some());
+        roots.retain(|&root| root < stored_roots);
         if roots.is_empty() {
             // Something must be read, to count the rows.
             roots.push(0);
@@ -200,9 +212,11 @@ impl ParquetFile {
             bound,
             calendars: roots
                 .iter()
+                .chain([&stored_roots])
                 .map(|&root| Calendar::of(self.footer.metadata().file_metadata(), root))
                 .collect(),
             roots,
+            index: self.index,
             decoded,
             unsent: Vec::new(),
             deleted: file.deleted.clone(),
@@ -388,7 +402,8 @@ pub struct Batches {
     bound: Vec<Bound>,
     /// The top-level fields that are read.
     roots: Vec<usize>,
-    /// One for each of those fields.
+    index: Option<RangeIndex>,
+    /// One for each of those fields, and one for the index.
     calendars: Vec<Calendar>,
     /// Each gives the next few of them, in batches of the same rows.
     decoded: Vec<Receiver<Result<RecordBatch, ArrowError>>>,
@@ -441,6 +456,7 @@ impl Batches {
 
     fn assemble(&self, roots: &[ArrayRef], indexes: &[u64]) -> Result<RecordBatch> {
         let mut roots = roots.to_vec();
+        roots.extend(self.index.as_ref().map(|it| it.values(indexes)));
         if !self.deleted.is_empty() {
             let is_live = indexes.iter().map(|&row| !self.deleted.contains(row));
             let is_live = BooleanArray::from(is_live.collect_vec());

@@ -8,6 +8,7 @@ use ballpark_error::Result;
 
 use super::csv::RecordReader;
 use super::encoding::as_utf8;
+use super::gzip;
 use super::json::ObjectCutter;
 use super::parquet::ParquetFile;
 use crate::object::Object;
@@ -80,7 +81,7 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
 fn unpacked(object: &Arc<Object>, reading: &Reading) -> Result<(impl Read + Send + use<>, bool)> {
     let raw = start_of(object.reader(0))?;
     let (stream, is_packed): (Box<dyn Read + Send>, _) = match raw[..] {
-        [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))), true),
+        [0x1f, 0x8b, ..] => (Box::new(gzip::Members::new(buffered(object.reader(0)))), true),
         // The second is a frame to be skipped, with which pzstd begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
             (Box::new(zstd::Decoder::new(object.reader(0))?), true)

@@ -10,7 +10,7 @@ use ballpark_error::Error;
 use ballpark_sql::dialect::outgrows_float;
 use ballpark_sql::type_name;
 
-use super::notation::{Amount, PERCENT, WrittenDate};
+use super::notation::{Amount, PERCENT, WrittenDate, formula_text};
 use crate::UNFORESEEN;
 use crate::options::DecimalMark;
 use crate::reading::{Column, Origin};
@@ -121,7 +121,8 @@ pub fn parse_some_plain<'a>(
         DataType::Int64 => reader.read::<Int64Type>(values, |it| integer(it).filter(|_| is_amount(it))),
         DataType::Float32 => reader.read::<Float32Type>(values, |value| {
             let number = Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value));
-            number.filter(|&number| may_round || !(is_code(value) || outgrows_float(value, number)))
+            let is_changed = |it| is_code(value) || outgrows_float(value, it) || loses_places(value, it);
+            number.filter(|&number| may_round || !is_changed(number))
         }),
         DataType::Float64 => reader.read::<Float64Type>(values, |value| {
             double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
@@ -141,6 +142,9 @@ pub fn parse_some_plain<'a>(
         }
         _ => {
             let texts = match column.notation.trims {
+                _ if column.notation.has_formulas => StringViewArray::from_iter(values.map(|value| {
+                    value.map(|it| formula_text(it.trim()).unwrap_or(it)).filter(|it| !it.is_empty())
+                })),
                 true => StringViewArray::from_iter(values.map(|value| value.map(str::trim))),
                 false => StringViewArray::from_iter(values),
             };
@@ -251,6 +255,18 @@ pub fn outgrows_double(number: &str) -> bool {
             && written == digits(&format!("{:.places$}", nearest()))
     };
     !(written.len() <= DOUBLE_DIGITS || written == shortest() || is_printed())
+}
+
+/// Whether an amount would not read back as it is written, as 1234567.89 would not. A number with more places was a float all along.
+fn loses_places(number: &str, nearest: f32) -> bool {
+    if number.len() <= f32::DIGITS as usize + 1 || number.contains(['e', 'E']) {
+        return false;
+    }
+    let places = number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len());
+    let is_it = |text: String| text.parse::<f64>() == number.parse();
+    (1..=AMOUNT_PLACES).contains(&places)
+        && !is_it(nearest.to_string())
+        && !is_it(format!("{nearest:.places$}"))
 }
 
 /// One that is too large is refused, where it would become infinite.

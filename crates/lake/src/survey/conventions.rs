@@ -11,7 +11,7 @@ use super::evidence::{Dates, Evidence, Numbers};
 use super::kind::{Kind, Sighting, refusal};
 use super::names::{is_named_like_a_date, is_named_like_a_version};
 use crate::options::{DateStyle, DecimalMark, TextOptions};
-use crate::read::notation::{Decimals, LEDGER_SIDES, Notation, PERCENT};
+use crate::read::notation::{Decimals, LEDGER_SIDES, Notation, PERCENT, may_be_same_unit};
 use crate::read::values::{DATES_ADVICE, DECIMAL_ADVICE, PERCENT_ADVICE, TIMESTAMP, span_advice};
 
 /// What the flags say, and what all the columns of a load show together.
@@ -76,6 +76,14 @@ impl<'a> Conventions<'a> {
             let why = format!("{}, which may be a code or an amount", numbers.maybe_codes);
             return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
         }
+        if numbers.maybe_lists.count == numbers.rewritten.count.max(1)
+            && self.options.decimal.is_none()
+            && numbers.only_point.count > 0
+            && data_type.is_integer()
+        {
+            let why = format!("{}, which may be a list or an amount", numbers.maybe_lists);
+            return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
+        }
         if let Some(seen) =
             versions.changed_as_number().filter(|_| !tally.has_amounts && numbers.rewritten.count == 0)
         {
@@ -113,6 +121,7 @@ impl<'a> Conventions<'a> {
             has_short_years: self.options.dates.is_some(),
             has_short_offsets: is_named,
             trims: self.options.trim_spaces == Some(true),
+            has_formulas: evidence.has_only_formulas(),
         };
         let read_as = |seen: &Sighting, plain: Option<String>| {
             Some(format!("{:?} is read as {}", seen.value, plain.filter(|plain| *plain != seen.value)?))
@@ -130,6 +139,8 @@ impl<'a> Conventions<'a> {
             let examples =
                 [&dates.short_years, &dates.either, &dates.only_day_first, &dates.only_month_first];
             examples.into_iter().find_map(|seen| read_as(seen, notation.date(&seen.value)))
+        } else if notation.has_formulas {
+            Some(r#"the marks of formulas such as ="01" are left out"#.into())
         } else if self.options.trim_spaces.is_some() {
             None
         } else if let Some(label) = spaces.split_label() {
@@ -201,11 +212,14 @@ impl<'a> Conventions<'a> {
             let advice = format!("write the negative amounts with a minus, or give --type {name}=VARCHAR");
             return Err(refusal(name, format!("{seen}, a credit or debit whose sign is unknown"), advice));
         }
-        match numbers.units.iter().collect_vec()[..] {
+        match numbers.units.iter().dedup_by(|a, b| may_be_same_unit(a.0, b.0)).collect_vec()[..] {
             [(_, one), (_, other), ..] => Err(refusal(
                 name,
                 format!("{one} and {other}, which differ in their currency or unit"),
-                mend_or_keep(name),
+                format!(
+                    "mend that, or give --type {name}=VARCHAR to keep the text; to store the numbers side by side, load \
+                     each currency by itself, with the column's type in --type"
+                ),
             )),
             [(&PERCENT, seen)] if self.options.percent.is_none() => Err(refusal(name, seen, PERCENT_ADVICE)),
             _ => Ok(()),

@@ -10,7 +10,7 @@ use super::kind::{Kind, Sighting, Tally, TextLimits, Value, merge_each};
 use super::versions::Versions;
 use crate::Options;
 use crate::options::DecimalMark;
-use crate::read::notation::{Amount, LIKELY_SERIALS, WrittenDate, may_group_thousands};
+use crate::read::notation::{Amount, LIKELY_SERIALS, WrittenDate, formula_text, may_group_thousands};
 
 /// How R, pandas, spreadsheets and databases write NULL. Among text they are taken at their word: NA is also Namibia.
 const USUAL_NULLS: [&str; 11] =
@@ -43,6 +43,8 @@ pub struct Evidence {
     nulls: BTreeMap<&'static str, Sighting>,
     /// Strings of JSON with nothing in them.
     blank: Sighting,
+    /// How many fields of CSV are like `="01234"`.
+    formulas: u64,
     has_lists: bool,
     has_objects: bool,
     has_other_values: bool,
@@ -66,6 +68,8 @@ pub struct Numbers {
     pub has_other_delimiters: bool,
     /// Like `555 123 456`, `192.168.100.200` and `(212)`.
     pub maybe_codes: Sighting,
+    /// Like `101,102,103`, whose groups are near each other and in order.
+    pub maybe_lists: Sighting,
     pub units: BTreeMap<&'static str, Sighting>,
     /// Those that are not in the plain spelling.
     pub rewritten: Sighting,
@@ -74,21 +78,42 @@ pub struct Numbers {
 }
 
 /// No program writes both `1.200` and `950` for fractions: it would drop the zeros of one, or add some to the other.
+/// Nor is one thing measured to a thousandth, as `1.234`, if all that are hundreds of times larger are whole.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Thousands {
     has_last_zero: bool,
     has_short_whole: bool,
+    has_one_digit: bool,
+    has_three_digits: bool,
+    has_hundreds: bool,
 }
 
 impl Thousands {
     pub fn add(&mut self, number: &str) {
-        self.has_last_zero |= number.ends_with('0') && may_group_thousands(number);
-        self.has_short_whole |=
-            number.len() <= 4 && number.parse::<i16>().is_ok_and(|it| (1..1000).contains(&it.abs()));
+        if may_group_thousands(number) {
+            self.has_last_zero |= number.ends_with('0');
+            let length = number.trim_start_matches('-').len();
+            self.has_one_digit |= length == "1.234".len();
+            self.has_three_digits |= length == "123.456".len();
+        } else if number.len() <= 4
+            && let Ok(whole @ 1..1000) = number.parse().map(i16::unsigned_abs)
+        {
+            self.has_short_whole = true;
+            self.has_hundreds |= (100..999).contains(&whole);
+        }
+    }
+
+    fn merge(&mut self, later: Self) {
+        self.has_last_zero |= later.has_last_zero;
+        self.has_short_whole |= later.has_short_whole;
+        self.has_one_digit |= later.has_one_digit;
+        self.has_three_digits |= later.has_three_digits;
+        self.has_hundreds |= later.has_hundreds;
     }
 
     pub fn are_likely(self) -> bool {
         self.has_last_zero && self.has_short_whole
+            || self.has_one_digit && self.has_hundreds && !self.has_three_digits
     }
 }
 
@@ -164,6 +189,10 @@ impl Evidence {
         (self.has_lists || self.has_objects) && !self.has_other_values
     }
 
+    pub fn has_only_formulas(&self) -> bool {
+        self.common.kinds.get(&Kind::Text).is_some_and(|texts| texts.count == self.formulas)
+    }
+
     pub fn text_limits(&self) -> Option<TextLimits> {
         self.tally(DecimalMark::Point).text_limits()
     }
@@ -202,6 +231,7 @@ impl Evidence {
             self.common.add(Kind::Text, text, value);
             if syntax != Syntax::JsonString {
                 self.spaces.add(text.trim(), written);
+                self.formulas += u64::from(formula_text(text).is_some());
             }
         }
     }
@@ -212,6 +242,8 @@ impl Evidence {
         numbers.thousands.add(text);
         if syntax == Syntax::JsonString {
             self.versions.add_quoted(kind, value);
+        } else if syntax != Syntax::JsonLiteral && value.place.is_some() {
+            self.versions.unquoted.add(kind, value);
         }
         if kind == Kind::Integer
             || syntax == Syntax::JsonLiteral
@@ -243,6 +275,12 @@ impl Evidence {
         let is_grouped = text.len() >= "555 123 456".len() && (is_digits_and(b' ') || is_digits_and(b'.'));
         if is_grouped || text.bytes().all(|byte| byte.is_ascii_digit() || b"()-".contains(&byte)) {
             numbers.maybe_codes.add(value);
+        }
+        let groups = text.split(',').map(|it| it.parse::<u16>().ok().filter(|it| *it >= 100));
+        let follows =
+            |(a, b): (Option<u16>, Option<u16>)| a.zip(b).is_some_and(|(a, b)| a < b && b - a < 100);
+        if text.contains(',') && groups.tuple_windows().all(follows) {
+            numbers.maybe_lists.add(value);
         }
         if !unit.is_empty() {
             numbers.units.entry(unit).or_default().add(value);
@@ -301,10 +339,12 @@ impl Evidence {
             versions,
             nulls,
             blank,
+            formulas,
             has_lists,
             has_objects,
             has_other_values,
         } = self;
+        *formulas += later.formulas;
         *has_objects |= later.has_objects;
         *has_lists |= later.has_lists;
         *has_other_values |= later.has_other_values;
@@ -317,8 +357,8 @@ impl Evidence {
         numbers.either.merge(&later.numbers.either);
         numbers.maybe_codes.merge(&later.numbers.maybe_codes);
         numbers.rewritten.merge(&later.numbers.rewritten);
-        numbers.thousands.has_last_zero |= later.numbers.thousands.has_last_zero;
-        numbers.thousands.has_short_whole |= later.numbers.thousands.has_short_whole;
+        numbers.thousands.merge(later.numbers.thousands);
+        numbers.maybe_lists.merge(&later.numbers.maybe_lists);
         numbers.has_sure_comma |= later.numbers.has_sure_comma;
         numbers.has_semicolons |= later.numbers.has_semicolons;
         numbers.has_other_delimiters |= later.numbers.has_other_delimiters;

@@ -83,6 +83,12 @@ impl Column {
                 return Err(self.doubt(number));
             }
         }
+        if let Some(Versions { unquoted, .. }) = &self.guess.versions
+            && unquoted.may_be_versions()
+            && let Some(text) = values.clone().find(|it| unquoted.is_doubted_by(it))
+        {
+            return Err(self.doubt(text));
+        }
         let Some(mut thousands) = self.guess.thousands else { return Ok(()) };
         for text in values.filter(is_value) {
             thousands.add(text);

@@ -173,6 +173,13 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
 /// A file with no header would lose its first row to the names of the columns.
 fn require_header(names: &[String], reading: &Reading) -> Result<()> {
     let is_known = |name: &str| find(reading.columns.iter().map(|column| &column.name), name).is_some();
+    let is_in_single_quotes =
+        |name: &String| name.len() > 2 && name.starts_with('\'') && name.ends_with('\'');
+    if names.iter().all(|it| is_in_single_quotes(it) && !is_known(it)) && !reading.options.no_quotes {
+        return Err(bad_file(
+            "its fields are in single quotes; save it with double quotes, or give --no-quotes to keep them in the values",
+        ));
+    }
     let is_value = |name: &&String| is_number_or_date(name) && !is_known(name);
     match names.iter().find(is_value).filter(|_| reading.options.header.is_none()) {
         None => Ok(()),

@@ -32,6 +32,7 @@ pub(crate) use self::guess::Guess;
 pub(crate) use self::kind::{Kind, is_number_or_date};
 use self::kind::{Value, refusal};
 use self::look::{Look, Shape, look};
+pub(crate) use self::names::is_named_like_a_column;
 use crate::findings::{Finding, Findings};
 use crate::list::Declared;
 use crate::options::{Treatment, covers, is_inside};
@@ -207,6 +208,13 @@ fn survey_to(
         }
         let earlier = if at.is_some() { &options.earlier } else { &Findings::default() };
         survey.findings.0.extend(seen.hold_to(earlier, &mut column, &conventions)?);
+        // This tells a declared text from one that an earlier release made of a header.
+        if lacks_rows
+            && matches!(column.origin, Origin::Given | Origin::Named)
+            && column.data_type.is_string()
+        {
+            survey.findings.settle(&column.name);
+        }
         survey.lacks_types |=
             lacks_rows && at.is_none() && column.origin != Origin::Named && !seen.is_in_folders;
         if !is_whole && !listing.is_table() {

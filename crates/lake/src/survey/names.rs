@@ -18,6 +18,18 @@ pub fn is_named_like_a_version(name: &str) -> bool {
     )
 }
 
+/// `Full name` and `Order ID` are, but not a title such as `Our staff` or `Sales by city`.
+pub fn is_named_like_a_column(name: &str) -> bool {
+    const NOUNS: [&str; 14] = [
+        "name", "id", "code", "number", "address", "email", "type", "status", "category", "title", "city",
+        "country", "key", "label",
+    ];
+    match words(name).split_whitespace().collect::<Vec<_>>()[..] {
+        [.., "per" | "by", _] | [_, _, _, _, ..] | [] => false,
+        [.., last] => NOUNS.contains(&last),
+    }
+}
+
 /// The words of a name in snake case or camel case, in small letters and separated by spaces.
 fn words(name: &str) -> String {
     let (mut words, mut previous) = (String::new(), ' ');

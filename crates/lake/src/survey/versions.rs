@@ -27,6 +27,72 @@ pub struct Versions {
     /// The numbers below 1,000 that were written so, and those that were written as `"250"`.
     pointed: BTreeSet<u16>,
     bare: BTreeSet<u16>,
+    pub unquoted: Unquoted,
+}
+
+/// Fields of CSV, whose quotes may show nothing. People type prices as `2.5` and `2.50`, so it takes more to doubt these.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Unquoted {
+    /// Whether one is like `3`, `1.05`, `-1.5` or `1.75`, as versions seldom are.
+    has_amounts: bool,
+    has_fractions: bool,
+    /// The whole parts of those like `1.9`, and of those like `1.10`.
+    with_one_place: BTreeSet<u16>,
+    with_last_zero: BTreeSet<u16>,
+    last_zeros: Sighting,
+    /// Like `12E3`. A program writes only one digit before the exponent.
+    like_codes: Sighting,
+}
+
+impl Unquoted {
+    pub fn add(&mut self, kind: Kind, value: Value) {
+        let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+        if kind == Kind::Float
+            && value.text.split_once('E').is_some_and(|(a, b)| a.len() > 1 && is_digits(a) && is_digits(b))
+        {
+            return self.like_codes.add(value);
+        }
+        self.has_fractions |= matches!(kind, Kind::Fraction | Kind::Float);
+        if self.has_amounts {
+            return;
+        }
+        match value.text.split_once('.').map(|(major, minor)| (major.parse(), minor.as_bytes())) {
+            Some((Ok(major @ (0..100 | 2000..2100)), [_])) => _ = self.with_one_place.insert(major),
+            Some((Ok(major @ (0..100 | 2000..2100)), [b'1'..=b'4', b'0'])) => {
+                self.with_last_zero.insert(major);
+                self.last_zeros.add(value);
+            }
+            Some((Ok(0..100 | 2000..2100), [b'1'..=b'4', _])) => {}
+            _ => self.has_amounts = true,
+        }
+    }
+
+    fn merge(&mut self, later: &Self) {
+        self.has_amounts |= later.has_amounts;
+        self.has_fractions |= later.has_fractions;
+        self.with_one_place.extend(&later.with_one_place);
+        self.with_last_zero.extend(&later.with_last_zero);
+        self.last_zeros.merge(&later.last_zeros);
+        self.like_codes.merge(&later.like_codes);
+    }
+
+    /// Whether a later field may make these look like versions. This is asked of every row.
+    pub fn is_doubted_by(&self, field: &str) -> bool {
+        matches!(field.as_bytes(), [.., b'.', b'1'..=b'4', b'0'])
+            && field[..field.len() - 3].parse().is_ok_and(|major| self.with_one_place.contains(&major))
+    }
+
+    pub fn may_be_versions(&self) -> bool {
+        !self.has_amounts && !self.with_one_place.is_empty()
+    }
+
+    fn changed_as_number(&self) -> Option<&Sighting> {
+        let are_versions = !self.has_amounts && !self.with_one_place.is_disjoint(&self.with_last_zero);
+        self.last_zeros
+            .any()
+            .filter(|_| are_versions)
+            .or(self.like_codes.any().filter(|_| !self.has_fractions))
+    }
 }
 
 impl Versions {
@@ -76,6 +142,7 @@ impl Versions {
         self.bare.extend(&later.bare);
         self.places.extend(&later.places);
         self.has_large |= later.has_large;
+        self.unquoted.merge(&later.unquoted);
     }
 
     pub fn any(&self) -> Option<&Sighting> {
@@ -93,6 +160,7 @@ impl Versions {
             .or(self.with_zeros.any().filter(|_| self.places.len() > 1))
             .or(self.with_zero_fraction.any().filter(|_| !self.pointed.is_disjoint(&self.bare)))
             .or(self.like_codes.any())
+            .or(self.unquoted.changed_as_number())
     }
 
     /// One that may turn out so beside the rows that are not among these.

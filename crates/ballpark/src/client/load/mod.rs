@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use arrow_schema::SchemaRef;
+use arrow_schema::{Schema, SchemaRef};
 use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
@@ -245,22 +245,44 @@ impl Job<'_> {
     async fn survey_for(
         &self,
         table: Option<SchemaRef>,
-        mut options: ballpark_lake::Options,
+        options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
         let had = self.client.sources(&self.target.table, None).await?.provenance;
-        let (earlier, replaces_all) =
-            (Findings::recorded(had.files.values()), matches!(self.replacing, Some(Replacing::All)));
-        let earlier = if replaces_all { earlier.of_types() } else { earlier };
-        options.earlier = earlier.clone();
-        let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
-        let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
-        let mut survey = spawn_blocking(survey).await.map_err(Error::bug)??;
+        let columns = table.clone().unwrap_or_else(|| Schema::empty().into());
+        let mut earlier = Findings::recorded(had.files.values(), &columns);
+        if had.digest == 0 && had.files.keys().any(|name| !name.ends_with(".parquet")) {
+            earlier = earlier.without_rows(&columns);
+        }
+        let replaces_all = matches!(self.replacing, Some(Replacing::All));
+        let mut earlier = if replaces_all { earlier.of_types() } else { earlier };
+        let survey_after = async |earlier: Findings| {
+            let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
+            let mut options = options.clone();
+            options.earlier = earlier;
+            let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
+            spawn_blocking(survey).await.map_err(Error::bug)?
+        };
+        let (mut survey, mut filled) = (survey_after(earlier.clone()).await, Vec::new());
+        if survey.as_ref().is_err_and(|error| error.code == "bad_value") {
+            for name in columns.fields().iter().map(|it| it.name()).filter(|it| earlier.is_untyped(it)) {
+                if self.has_row_where(&format!("{} IS NOT NULL", quoted(name))).await.unwrap_or(false) {
+                    filled.push(name);
+                }
+            }
+        }
+        if !filled.is_empty() {
+            filled.iter().for_each(|name| earlier.settle(name));
+            survey = survey_after(earlier.clone()).await;
+        }
+        let mut survey = survey?;
+        filled.iter().for_each(|name| survey.findings.settle(name));
         if survey.lacks_types && self.files_seen.is_some() {
             return Err(Error::user(NO_ROWS, "the files have no rows to show the types of their columns"));
         }
         let displaces = replaces_all || self.files.iter().any(|file| had.files.contains_key(file.name()));
-        survey.findings = survey.findings.beside(&earlier, displaces);
+        survey.findings =
+            survey.findings.beside(&earlier, displaces).with_places_in(&survey.reading.schema());
         if let Some(table) = table
             && survey.trims_unasked
             && !replaces_all
@@ -293,10 +315,7 @@ impl Job<'_> {
             return Ok(());
         }
         let table = &self.target.table;
-        let query =
-            Query::new(format!("SELECT 1 FROM {} WHERE {} LIMIT 1", quoted(table), padded.join(" OR ")));
-        let has_padded = self.client.query(query).try_fold(false, async |_, last| Ok(!last.rows.is_empty()));
-        match has_padded.await {
+        match self.has_row_where(&padded.join(" OR ")).await {
             Ok(false) => Ok(()),
             Ok(true) => Err(Error::user(
                 "bad_value",
@@ -308,6 +327,12 @@ impl Job<'_> {
                 Err(error.during(format!("looking for texts with spaces in {table} (instead, {ADVICE})")))
             }
         }
+    }
+
+    async fn has_row_where(&self, condition: &str) -> Result<bool> {
+        let query =
+            Query::new(format!("SELECT 1 FROM {} WHERE {condition} LIMIT 1", quoted(&self.target.table)));
+        self.client.query(query).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await
     }
 
     async fn load(&self, Survey { reading, new_columns, findings, .. }: &Survey, id: &str) -> Result<Loaded> {

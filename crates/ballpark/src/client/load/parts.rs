@@ -38,10 +38,26 @@ struct Courier<'a> {
 impl Job<'_> {
     /// It is the same whenever the same command is run, from whichever folder.
     pub(super) fn staging_key(&self) -> String {
-        let Target { sources, reading, shard_key, time_column, .. } = self.target;
-        let reading = reading.in_stored_types();
+        self.key_for(self.target.reading.in_stored_types(), self.has_former_key)
+    }
+
+    /// Earlier releases made the key in other ways, and may have left parts under it.
+    async fn key_of_parts(&self) -> Result<String> {
+        let reading = self.target.reading.in_stored_types();
+        let mut oldest = reading.clone();
+        oldest.as_object_mut().into_iter().for_each(|fields| _ = fields.shift_remove("spared"));
+        for key in [self.staging_key(), self.key_for(reading, true), self.key_for(oldest, true)] {
+            if self.client.sources(&staging_name(&self.target.table, &key), None).await?.table_id.is_some() {
+                return Ok(key);
+            }
+        }
+        Ok(self.staging_key())
+    }
+
+    fn key_for(&self, reading: serde_json::Value, has_working_folder: bool) -> String {
+        let Target { sources, shard_key, time_column, .. } = self.target;
         let absolute: Vec<_> = sources.iter().map(|source| from_anywhere(source)).collect();
-        let mut command = match self.has_former_key {
+        let mut command = match has_working_folder {
             true => {
                 json!([sources, std::env::current_dir().ok(), reading, self.load_id, shard_key, time_column])
             }
@@ -118,16 +134,24 @@ impl Job<'_> {
         };
         courier.bar.finish_and_clear();
         // The rows are in, whatever becomes of this.
-        if is_whole && outcome.is_ok() && self.files_seen.is_some() {
+        if is_whole && outcome.is_ok() && (self.files_seen.is_some() || self.target.reading.merge_schema) {
             _ = self.drop_spare_parts().await;
         }
         outcome
     }
 
-    /// A sync that was killed or overtaken may have left some, of files that the table has had since.
+    /// A sync that was killed or overtaken may have left some, of files that the table has had since. So may a load
+    /// whose new columns another has brought since.
     async fn drop_spare_parts(&self) -> Result<()> {
         let name = staging_name(&self.target.table, &self.staging_key());
-        if self.client.sources(&name, None).await?.table_id.is_none() {
+        let (staged, own) = (self.client.sources(&name, None).await?, File::versions(&self.files));
+        // The same command may be at work on what another pipe has given it.
+        let is_own = |(name, version): (&String, &String)| {
+            own.get(name).is_some_and(|it| File::is_same(name, it, version))
+        };
+        if staged.table_id.is_none()
+            || self.files_seen.is_none() && !staged.provenance.files.iter().all(is_own)
+        {
             return Ok(());
         }
         self.client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name))).await
@@ -136,7 +160,9 @@ impl Job<'_> {
 
 impl Courier<'_> {
     async fn in_parts(&self, load: Load, files: &[File], part_bytes: u64) -> Result<Loaded> {
-        let (Job { client, replacing, say, .. }, key) = (self.job, self.job.staging_key());
+        let Job { client, replacing, say, .. } = self.job;
+        let key =
+            if bytes(files) > part_bytes { self.job.key_of_parts().await? } else { self.job.staging_key() };
         let (name, wanted) = (staging_name(&load.table, &key), File::versions(files));
         let discard = || client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name)));
 

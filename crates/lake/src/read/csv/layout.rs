@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::quoting::{Dialect, Quoting, Rewriter};
 use crate::read::sniff::{START_BYTES, Text, buffered, rejoined, skip_line, start_of, unread};
 use crate::reading::find;
-use crate::survey::{is_number_or_date, is_usual_null};
+use crate::survey::{is_named_like_a_column, is_number_or_date, is_usual_null};
 use crate::{Options, Reading, bad_file};
 
 const DELIMITERS: [u8; 4] = *b"|;\t,";
@@ -145,10 +145,15 @@ impl Sample {
         let has_prose_above = |at: usize| {
             rows[1..at].iter().flat_map(Row::filled).all(|it| it.starts_with("# ") || it.contains(": "))
         };
+        let is_value = |at: usize| {
+            let (own, below) = (rows[at].cell(0), rows[at + 1..].iter().flat_map(Row::filled).collect_vec());
+            let is_alike = 2 * below.iter().filter(|it| outline(it) == outline(own)).count() >= below.len();
+            is_number_or_date(own)
+                || below.contains(&own)
+                || is_alike && at <= 2 && is_named_like_a_column(first) && !is_named_like_a_column(own)
+        };
         match below_gap.or((comments > 1 || comments == 1 && first.contains(": ")).then_some(comments)) {
-            Some(at)
-                if at + 1 < rows.len() && !is_number_or_date(rows[at].cell(0)) && has_prose_above(at) =>
-            {
+            Some(at) if at + 1 < rows.len() && !is_value(at) && has_prose_above(at) => {
                 Err(self.maybe_title(start, at))
             }
             _ => Ok(()),
@@ -221,6 +226,17 @@ impl Sample {
         };
         Err(self.maybe_title(start, header))
     }
+}
+
+/// `Ann Lee` and `Cy Doe` have the same one.
+fn outline(text: &str) -> String {
+    let class = |letter: char| match letter {
+        _ if letter.is_numeric() => '0',
+        _ if letter.is_uppercase() => 'A',
+        _ if letter.is_alphabetic() => 'a',
+        _ => letter,
+    };
+    text.chars().map(class).dedup().collect()
 }
 
 fn count_lines(text: &[u8]) -> usize {

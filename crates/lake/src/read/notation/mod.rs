@@ -26,6 +26,14 @@ pub struct Notation {
     pub has_short_offsets: bool,
     /// Whether texts lose the spaces around them.
     pub trims: bool,
+    /// Whether texts are written as [formulas](formula_text).
+    #[serde(default)]
+    pub has_formulas: bool,
+}
+
+/// A file that is made for Excel writes `="01234"`, so that it keeps the zero.
+pub fn formula_text(value: &str) -> Option<&str> {
+    value.strip_prefix("=\"")?.strip_suffix('"').filter(|text| !text.contains('"'))
 }
 
 /// What is known of a column's decimal separator.
@@ -55,7 +63,7 @@ impl Notation {
         };
         let is_foreseen = match amount.unit {
             PERCENT => self.percent.is_some() && ["", PERCENT].contains(&&*self.unit),
-            unit => unit.is_empty() || unit == self.unit,
+            unit => unit.is_empty() || may_be_same_unit(unit, &self.unit),
         };
         is_foreseen.then(|| amount.plain(self.percent))
     }

@@ -17,9 +17,10 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::formulas::{column_of_type, expressions};
-use super::rows::{unchanged, writable};
+use super::rows::writable;
 use super::{require_same, unsupported};
 use crate::statements::definitions::target;
+use crate::write::unchanged;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type, DROP COLUMN name, RENAME COLUMN old TO new, \

@@ -25,6 +25,7 @@ use super::formulas::{bind, bind_condition, expressions};
 use super::{exactly, require_same, typed, unsupported};
 use crate::online::segments_of;
 use crate::statements::definitions::target;
+use crate::write::unchanged;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Write> {
@@ -175,11 +176,6 @@ impl CorrectionPlan {
         });
         Self::of_rows(stored, Some(renamed.ok()?.data), Vec::new()).ok()
     }
-}
-
-pub fn unchanged(table: &Table) -> Vec<Option<Scalar>> {
-    let fields = table.schema.fields().iter().enumerate();
-    fields.map(|(at, field)| Some(Scalar::column(at, field.data_type().clone()))).collect()
 }
 
 /// No row matches in a segment that the condition rules out. All do where each of its terms compares a column without NULLs

@@ -19,7 +19,7 @@ use self::unlabelled::Unlabelled;
 use super::layout::{self, Layout};
 use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
 use crate::options::TextOptions;
-use crate::read::sniff::{NOT_UTF8, Text, skip_line, unread};
+use crate::read::sniff::{BYTE_ORDER_MARK, NOT_UTF8, Text, buffered, rejoined, skip_line, start_of, unread};
 use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES};
 use crate::{Reading, bad_file};
 
@@ -115,6 +115,8 @@ pub struct RecordReader {
     next_row: u64,
     /// If so, a line feed now belongs to the line before.
     after_return: bool,
+    /// Whether a byte order mark came before the last row.
+    follows_mark: bool,
     /// The batch that is being read, as in [`Records`].
     text: Vec<u8>,
     bounds: Vec<usize>,
@@ -151,6 +153,7 @@ impl RecordReader {
             file,
             next_row: u64::from(!has_header),
             after_return: false,
+            follows_mark: false,
             text: Vec::new(),
             bounds: vec![0],
             cut_text: vec![0; 1 << 16],
@@ -244,8 +247,10 @@ impl RecordReader {
 
     /// Adds one row to the batch, unless the file has ended.
     fn read_row(&mut self) -> Result<bool> {
+        self.follows_mark = false;
         loop {
-            match unread(&mut self.file)?.first() {
+            match unread(&mut self.file)?.first().copied() {
+                Some(0xef) if self.skip_mark()? => self.follows_mark = true,
                 None => return Ok(false),
                 Some(b'\n') if self.after_return => self.consume(1),
                 Some(b'\n' | b'\r') if self.fields == 1 => {
@@ -262,10 +267,22 @@ impl RecordReader {
                     self.consume(1);
                     self.after_gap = Some(self.row_at(self.bounds.len()));
                 }
-                Some(&first) if Some(first) == self.options.comment => skip_line(&mut self.file)?,
+                Some(first) if Some(first) == self.options.comment => skip_line(&mut self.file)?,
                 Some(_) => return self.cut_row().map(|()| true),
             }
         }
+    }
+
+    /// Returns whether a byte order mark came next.
+    #[cold]
+    fn skip_mark(&mut self) -> Result<bool> {
+        if self.file.buffer().len() < BYTE_ORDER_MARK.len() {
+            let next = start_of(&mut self.file)?;
+            self.file = rejoined(&next, std::mem::replace(&mut self.file, buffered(std::io::empty())));
+        }
+        let is_mark = unread(&mut self.file)?.starts_with(BYTE_ORDER_MARK);
+        self.consume(if is_mark { BYTE_ORDER_MARK.len() } else { 0 });
+        Ok(is_mark)
     }
 
     fn cut_row(&mut self) -> Result<()> {

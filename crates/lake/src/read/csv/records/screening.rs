@@ -8,7 +8,6 @@ use crate::bad_file;
 use crate::options::Treatment;
 use crate::read::csv::labels;
 use crate::read::csv::totals::Verdict;
-use crate::read::sniff::BYTE_ORDER_MARK;
 use crate::survey::is_number_or_date;
 
 impl RecordReader {
@@ -38,7 +37,7 @@ impl RecordReader {
         } else if self.starts_another_file(row) {
             let or_else = if found == 1 { ", or give --header yes if it is a value" } else { "" };
             let advice = format!("load files that each have one as they are, not joined{or_else}");
-            (false, Some(bad_file(format!("it repeats the header or a byte order mark; {advice}"))))
+            (false, Some(bad_file(format!("it repeats the header; {advice}"))))
         } else if self.is_totals(self.judge_newest(), self.rows().len() - 1)? {
             self.note_totals(self.rows().len() - 1);
             (false, self.options.totals.is_none().then(totals_error))
@@ -167,9 +166,11 @@ impl RecordReader {
         Err(error.during(row_name(number)))
     }
 
-    /// Spreadsheets begin each file with a byte order mark.
+    /// Spreadsheets begin each file with a byte order mark. So does a program each time that it adds rows, with no header.
     fn starts_another_file(&self, row: &[u8]) -> bool {
-        row.starts_with(BYTE_ORDER_MARK) || self.header.as_deref() == Some(row)
+        let is_name =
+            |cell: &[u8]| self.names.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(cell.trim_ascii()));
+        self.follows_mark && self.rows().last_cells().any(is_name) || self.header.as_deref() == Some(row)
     }
 }
 

@@ -1,0 +1,131 @@
+"""What one load leaves for the next, and for an undo: findings, columns, staged parts and the record of files."""
+
+import json
+
+import pyarrow as pa
+import pytest
+from sources import refusal, types, value, write
+from test_writes import held, publishing, stream, tables
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    return module_up("--workers 2")
+
+
+@pytest.fixture(autouse=True)
+def no_tables(cluster):
+    for table in tables(cluster):
+        cluster.sql(f'DROP TABLE "{table}"')
+
+
+@pytest.fixture
+def loads(cluster, tmp_path):
+    """Whether a text loads, as a file with a name of its own."""
+    names = (tmp_path / f"{n}.csv" for n in range(99))
+
+    def load(text, *flags):
+        done = cluster.run("load", "t", write(next(names), text), *flags, check=False)
+        assert done.returncode in (0, 1), done.stderr
+        print(done.stderr)
+        return done.returncode == 0
+
+    return load
+
+
+@pytest.mark.parametrize(
+    "changes, euros, dollars",
+    [
+        ("RENAME COLUMN p TO q", "k,q,e\nc,€9,€1\n", "k,q,e\nc,$9,€1\n"),
+        ("RENAME p TO x, RENAME e TO p, RENAME x TO e", "k,p,e\nc,$9,€1\n", "k,p,e\nc,€9,$1\n"),
+        ("DROP COLUMN k, RENAME COLUMN p TO q", "q,e\n€9,€1\n", "q,e\n$9,€1\n"),
+        ("DROP COLUMN p, ADD COLUMN p BIGINT", "k,p,e\nc,£9,$1\n", "k,p,e\nc,£9,€1\n"),
+    ],
+)
+def test_FC03_a_currency_stays_with_its_column(cluster, loads, changes, euros, dollars):
+    assert loads("k,p,e\na,$5,€2\n")
+    cluster.sql(f"ALTER TABLE t {changes}")
+    assert not loads(euros) and loads(dollars)
+
+
+def test_FC03_a_renamed_column_with_no_values_still_has_no_type(cluster, loads):
+    assert loads("k,p\na,\n")
+    cluster.sql("ALTER TABLE t RENAME COLUMN p TO q")
+    assert not loads("k,q\nc,9\n")
+
+
+def test_FA09_a_table_that_an_earlier_release_made_of_a_header_has_no_types(cluster, loads):
+    empty = pa.table({"k": [""], "kg": [""]}).slice(0, 0)
+    files = {"ballpark.files": json.dumps({"/in/0.csv": "5-1"})}
+    cluster.http("POST", "/v1/tables/t/load", stream(empty.replace_schema_metadata(files)))
+    assert not loads("k,kg\na,9\n")
+    cluster.sql("DROP TABLE t")
+    cluster.sql("CREATE TABLE t (k VARCHAR, kg VARCHAR)")
+    assert loads("k,kg\n") and loads("k,kg\na,9\n")
+
+
+def test_FC04_the_advice_on_two_currencies_works(cluster, loads):
+    assert "each currency by itself" in refusal(cluster, "load", "t", "-", input="k,p\na,$5\nb,€7\n")
+    assert loads("k,p\na,$5\n", "--type", "p=BIGINT") and loads("k,p\nb,7 €\nc,8 EUR\n", "--type", "p=BIGINT")
+    assert value(cluster, "SELECT SUM(p) FROM t") == 20
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE t SET zip = '01234'",
+        "INSERT INTO t VALUES ('b', '01234')",
+        "ALTER TABLE t DROP COLUMN zip, ADD COLUMN zip VARCHAR",
+    ],
+)
+def test_FC05_a_column_that_sql_has_filled_or_declared_is_text(cluster, loads, sql):
+    assert loads("k,zip,kg\na,,\n")
+    cluster.sql(sql.replace("t VALUES", "t (k, zip) VALUES"))
+    assert not loads("k,zip,kg\nc,94110,5\n") and loads("k,zip,kg\nc,94110,\n")
+
+
+@pytest.mark.parametrize("later", [100, 1])
+def test_FC09_two_loads_of_standard_input_are_one_file_only_if_alike(cluster, loads, later):
+    cluster.run("load", "t", "-", input="n\n1\n")
+    assert loads("n\n10\n", "--replace", "--load-id", "slip")
+    cluster.run("load", "t", "-", input=f"n\n{later}\n")
+    cluster.run("undo", "t", "slip", check=False)
+    assert value(cluster, "SELECT SUM(n) FROM t") == {100: 101, 1: 11}[later]
+
+
+@pytest.mark.parametrize("flags, kept", [([], [1, 2, 3]), (["--replace"], []), (["--replace-where", "n > 2"], [1, 2])])
+def test_a_load_that_added_columns_can_be_undone(cluster, loads, flags, kept):
+    assert loads("n\n1\n", "--load-id", "first") and loads("n\n2\n3\n")
+    assert loads("n,m\n4,5\n", "--merge-schema", "--load-id", "wider", *flags)
+    assert cluster.sql("SELECT * FROM t ORDER BY n") == [*([n, None] for n in kept), [4, 5]]
+
+    assert loads("n,m\n6,7\n")
+    cluster.run("undo", "t", "wider")
+    assert "corrected since" in refusal(cluster, "undo", "t", "first")
+    assert cluster.sql("SELECT * FROM t ORDER BY n") == [[1, None], [2, None], [3, None], [6, 7]]
+
+
+@pytest.mark.parametrize("condition", ["misspelt = 1", "k::INT = 1"])
+def test_W63_FD12_new_columns_come_only_with_their_rows(cluster, loads, condition):
+    assert loads("k,v\na,5\n")
+    assert not loads("k,v,n\n1,5,1\n", "--merge-schema", "--replace-where", condition, "--allow-outside-range")
+    assert list(types(cluster, "t")) == ["k", "v"]
+
+
+def test_LC03_a_load_that_lost_a_race_to_add_columns_leaves_no_parts(cluster, loads, tmp_path):
+    assert loads("n\n1\n")
+    command = ["load", "t", write(tmp_path / "a.csv", "n,a\n2,2\n"), "--merge-schema"]
+    with held(cluster, *command, at=publishing) as (process, release):
+        assert loads("n,b,a\n3,3,3\n", "--merge-schema")
+        release()
+        assert process.wait() == 1
+    cluster.run(*command)
+    assert tables(cluster) == {"t": 3} and list(types(cluster, "t")) == ["n", "b", "a"]
+
+
+def test_W68_a_long_load_finds_the_parts_that_an_earlier_release_left(cluster):
+    """The key is what `255d56e` gave to this very command, in `/`."""
+    part = pa.table({"n": [1]}, metadata={"ballpark.files": json.dumps({"standard input": "1f"})})
+    cluster.http("POST", "/v1/tables/t/load?staging=293a7e45c1d4", stream(part))
+    cluster.run("load", "t", "-", "--checkpoint-every", "1", input="n\n" + "1234567\n" * 140_000, cwd="/")
+    assert tables(cluster) == {"t": 140_000}
