@@ -129,3 +129,50 @@ def test_W68_a_long_load_finds_the_parts_that_an_earlier_release_left(cluster):
     cluster.http("POST", "/v1/tables/t/load?staging=293a7e45c1d4", stream(part))
     cluster.run("load", "t", "-", "--checkpoint-every", "1", input="n\n" + "1234567\n" * 140_000, cwd="/")
     assert tables(cluster) == {"t": 140_000}
+
+
+@pytest.mark.parametrize("later, is_in_step", [("", True), ("1,20\n", True), ("2,20\n", False)])
+def test_FD01_a_correction_of_one_day_hides_no_rows_from_sync(cluster, tmp_path, later, is_in_step):
+    write(tmp_path / "1.csv", "day,v\n0,5\n1,10\n")
+    cluster.run("sync", "t", tmp_path)
+    write(tmp_path / "2.csv", f"day,v\n{later}")
+    cluster.run("load", "t", tmp_path, "--where", "day = 1", "--replace-where", "day = 1")
+    assert (cluster.run("sync", "t", tmp_path, check=False).returncode == 0) == is_in_step
+    cluster.run("sync", "t", tmp_path, "--follow-deletions")
+    assert value(cluster, "SELECT SUM(v) FROM t") == (35 if later else 15)
+
+
+def test_FD01_a_sync_carries_on_from_a_load_with_the_same_filter(cluster, tmp_path):
+    write(tmp_path / "1.csv", "v\n-1\n10\n")
+    cluster.run("load", "t", tmp_path, "--where", "v > 0")
+    assert "--where left out" in refusal(cluster, "sync", "t", tmp_path)
+    assert "in step" in cluster.run("sync", "t", tmp_path, "--where", "v > 0").stdout
+
+
+def test_FD03_sync_does_not_double_a_table_that_was_made_again(cluster, tmp_path):
+    write(tmp_path / "1.csv", "at,v,who\n2026-01-01 08:00:00,10.1,O'Hara\n2026-01-02 08:00:00,,\n")
+    cluster.run("sync", "old", tmp_path)
+    cluster.sql('CREATE TABLE t AS SELECT "at"::TIMESTAMPTZ AS "at", v, who FROM old')
+    assert "--replace" in refusal(cluster, "sync", "t", tmp_path)
+    cluster.sql("UPDATE t SET v = 7")
+    cluster.run("sync", "t", tmp_path)
+    assert tables(cluster) == {"old": 2, "t": 4}
+
+
+@pytest.mark.parametrize("first", ["arrow", "-"])
+def test_FD13_a_column_that_had_no_value_takes_no_numbers_as_texts(cluster, tmp_path, first):
+    if first == "arrow":
+        cluster.http("POST", "/v1/tables/t/load", stream(pa.table({"k": [1], "toll": [None]})))
+    else:
+        cluster.run("load", "t", write(tmp_path / "a.csv", f"k,toll\n1,{first}\n"))
+    write(tmp_path / "b.csv", "k,toll\n2,9\n3,10\n")
+    assert "--type toll=VARCHAR" in refusal(cluster, "sync", "t", tmp_path)
+    cluster.run("sync", "t", tmp_path, "--type", "toll=VARCHAR")
+
+
+def test_FD14_sync_makes_no_table_of_an_empty_frames_parquet(cluster, tmp_path):
+    write(tmp_path / "0.parquet", pa.table({"id": pa.nulls(0), "v": pa.nulls(0)}))
+    cluster.run("sync", "t", tmp_path)
+    write(tmp_path / "1.parquet", pa.table({"id": [1], "v": [2.5]}))
+    cluster.run("sync", "t", tmp_path)
+    assert cluster.sql("SELECT id, v FROM t") == [[1, 2.5]]

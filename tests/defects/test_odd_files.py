@@ -1,5 +1,6 @@
 """Files that hide a column, a mark or a size, and exports that are named or ended unusually."""
 
+import decimal
 import gzip
 import json
 import os
@@ -12,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import BINARY, eventually
 from mock_store import s3_error
-from sources import MANY, bucket, refusal, types, value, write  # noqa: F401
+from sources import MANY, accepts, bucket, refusal, types, value, write  # noqa: F401
 
 
 @pytest.fixture(scope="module")
@@ -143,3 +144,74 @@ def test_an_export_that_is_killed_leaves_no_file(cluster, tmp_path):
     finally:
         cluster.resume("worker-0")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("lines", ["\n\n5\n6\n", "5\n\n\n6\n"], ids=["find", "control"])
+def test_FD02_the_first_rows_of_one_column_with_no_header_may_be_null(cluster, lines):
+    """This is what `COPY (SELECT x ..) TO STDOUT CSV` writes."""
+    if accepts(cluster, "load", "t", "-", "--header", "no", input=lines):
+        assert value(cluster, "SELECT COUNT(*) FROM t") == 4
+
+
+def test_FD04_the_parts_that_spark_wrote_are_read_with_the_same_escapes(cluster, tmp_path):
+    """Spark 3.5 writes these bytes for one text, in two parts. Only the second happens to have a quote too."""
+    write(tmp_path / "part-00000.csv", 'i,s\n0,"C:\\\\dir, old"\n')
+    write(tmp_path / "part-00001.csv", 'i,s\n1,"C:\\\\dir, old"\n2,"5\\" pipe"\n')
+    if accepts(cluster, "load", "t", tmp_path):
+        assert cluster.sql("SELECT DISTINCT s FROM t WHERE i < 2") == [["C:\\dir, old"]]
+
+
+def test_FD06_a_sink_that_has_committed_nothing_has_no_rows(cluster, tmp_path):
+    (tmp_path / "_spark_metadata").mkdir()
+    write(tmp_path / "part-00000-1bb05cab-0ceb-485d-a9eb-45d27a4d478b-c000.parquet", pa.table({"v": [1]}))
+    cluster.sql("CREATE TABLE t (v BIGINT)")
+    cluster.run("sync", "t", tmp_path, check=False)
+    assert value(cluster, "SELECT COUNT(*) FROM t") == 0
+
+
+@pytest.mark.parametrize(
+    "codes", [("1E5", "10E4"), ("-01", "-1"), ("1,000.5", "1000.5"), ("01", "1")], ids=[*"abc", "control"]
+)
+def test_FD07_folders_that_differ_only_as_texts_stay_apart(cluster, tmp_path, codes):
+    for code in codes:
+        write(tmp_path / f"bin={code}/a.csv", "v\n1\n")
+    if accepts(cluster, "load", "t", tmp_path):
+        assert value(cluster, "SELECT COUNT(DISTINCT bin) FROM t") == 2
+
+
+@pytest.mark.parametrize(
+    ("text", "named", "wanted"),
+    [("1e+05", "BIGINT", 100000), ("5.0000", "BIGINT", 5), ("2026-01-01T00:00:00.000", "DATE", "2026-01-01")],
+)
+def test_FD08_a_value_that_its_type_holds_exactly_can_be_loaded(cluster, tmp_path, text, named, wanted):
+    cluster.run("load", "t", write(tmp_path / "a.csv", f"k,x\na,{text}\n"), "--type", f"x={named}")
+    assert value(cluster, "SELECT x FROM t") == wanted
+
+
+def test_FD09_a_double_read_as_a_decimal_gains_no_digits(cluster, tmp_path):
+    cluster.run("load", "t", write(tmp_path / "a.parquet", pa.table({"x": [1234567.25]})), "--type", "x=DECIMAL(38,18)")
+    assert decimal.Decimal(value(cluster, "SELECT x FROM t")) == decimal.Decimal("1234567.25")
+
+
+@pytest.mark.parametrize("named, wanted", [("DATE", "2026-01-02"), ("VARCHAR", "2026-01-02T00:00:00+01:00")])
+def test_FD05_a_zoned_midnight_keeps_its_day(cluster, tmp_path, named, wanted):
+    days = pa.array([pandas.Timestamp("2026-01-02", tz="Europe/Oslo")])
+    cluster.run("load", "t", write(tmp_path / "a.parquet", pa.table({"day": days})), "--type", f"day={named}")
+    assert value(cluster, "SELECT day FROM t") == wanted
+
+
+def test_FD02_a_file_of_one_column_may_have_only_nulls(cluster, tmp_path):
+    write(tmp_path / "a.csv", "5\n")
+    write(tmp_path / "b.csv", "\n\n")
+    for rows in (3, 6):
+        cluster.run("load", "t", tmp_path, "--header", "no")
+        assert value(cluster, "SELECT COUNT(*) FROM t") == rows
+
+
+def test_a_numeric_mark_of_null_may_have_a_zero_fraction(cluster):
+    cluster.run("load", "t", "-", "--null=-999", input="k,x\na,-999.0\nb,-9990\nc,-999.5\n")
+    assert cluster.sql("SELECT x FROM t ORDER BY k") == [[None], [-9990], [-999.5]]
+
+
+def test_psqls_count_of_rows_is_no_row(cluster):
+    assert "--skip-footer 1" in refusal(cluster, "load", "t", "-", input="k\na\nb\n(2 rows)\n")

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::Schema;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// No version has one.
 const MARK: char = '\n';
@@ -26,6 +27,8 @@ pub(crate) enum Finding {
     Notations(u64),
     /// It was at this place among the table's columns, where a renaming leaves it. Only the record has these.
     Place(String, usize),
+    /// A hash of the `--where` that has left out rows. This alone is of its file, and not of the whole load.
+    Filter(u64),
 }
 
 impl Finding {
@@ -34,7 +37,7 @@ impl Finding {
             Self::Untyped(name) | Self::MaybeVersions(name) | Self::Settled(name) | Self::Unit(name, _) => {
                 Some(name)
             }
-            Self::Notations(_) | Self::Place(..) => None,
+            Self::Notations(_) | Self::Place(..) | Self::Filter(_) => None,
         }
     }
 }
@@ -43,10 +46,39 @@ impl Finding {
 pub struct Findings(pub(crate) BTreeSet<Finding>);
 
 impl Findings {
+    /// The name in the record under which a load that had no files keeps them.
+    pub const NO_FILE: &str = "";
+
+    /// The entry for rows that make a table, if they were sent with columns of no type.
+    pub fn of_sent(columns: &Schema) -> Option<(String, String)> {
+        let untyped = columns.fields().iter().filter(|it| it.data_type().is_null());
+        let found = Self(untyped.map(|it| Finding::Untyped(it.name().clone())).collect());
+        (!found.0.is_empty()).then(|| (Self::NO_FILE.into(), found.with_places_in(columns).after("")))
+    }
+
     /// All that these versions carry, by the names that the table's columns have now.
     pub fn recorded<'a>(versions: impl Iterator<Item = &'a String>, table: &Schema) -> Self {
         let name_now = |at: usize| Some(table.fields().get(at)?.name().clone());
-        Self(versions.flat_map(|version| Self::read(version, name_now).0).collect())
+        let all = versions.flat_map(|version| Self::read(version, name_now).0);
+        Self(all.filter(|it| !matches!(it, Finding::Filter(_))).collect())
+    }
+
+    pub fn note_filter(&mut self, filter: &str) {
+        self.0.insert(Finding::Filter(xxh3_64(filter.as_bytes())));
+    }
+
+    pub fn keep_filter_of(&mut self, version: &str) {
+        self.0.extend(Self::filter_of(version).map(Finding::Filter));
+    }
+
+    /// Whether a file that is recorded with this version has given all its rows that pass this filter.
+    pub fn covers(version: &str, filter: Option<&str>) -> bool {
+        Self::filter_of(version).is_none_or(|had| filter.is_some_and(|it| xxh3_64(it.as_bytes()) == had))
+    }
+
+    fn filter_of(version: &str) -> Option<u64> {
+        let hash = |finding| if let Finding::Filter(hash) = finding { Some(hash) } else { None };
+        Self::read(version, |_| None).0.into_iter().find_map(hash)
     }
 
     /// A recorded version, once its table has only these of its columns.

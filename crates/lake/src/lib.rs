@@ -17,6 +17,7 @@ mod name_mapping;
 mod object;
 mod odd_keys;
 mod options;
+mod probes;
 mod read;
 mod reading;
 mod store;

@@ -33,6 +33,9 @@ pub struct Reading {
     /// Whether the files of CSV that were looked at have semicolons, if they agree in that.
     #[serde(default)]
     pub(crate) has_semicolons: Option<bool>,
+    /// Whether a backslash escapes quotes in one of them. It then does in all that can be read so.
+    #[serde(default)]
+    pub(crate) has_escapes: bool,
 }
 
 /// How much of the files has been judged.

@@ -39,7 +39,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Catalog, Definition, Provenance, Snapshot};
 use ballpark_error::{Error, Result};
-use ballpark_lake::Places;
+use ballpark_lake::{Findings, Places};
 use ballpark_transport::Router;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -173,6 +173,12 @@ impl Coordinator {
                 }
                 Rows::Imported(import) => self.import(&import, &table, Some(&delivery)).await?,
             };
+            if request.files.is_empty()
+                && request.staging.is_none()
+                && !snapshot.tables.contains_key(&table.name)
+            {
+                request.files.extend(Findings::of_sent(&request.schema));
+            }
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let LoadRequest { new_files_only, files_seen, .. } = request;
             let identity = Identity { id, provenance, new_files_only, files_seen };

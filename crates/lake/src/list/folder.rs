@@ -63,7 +63,7 @@ pub fn find(place: &str) -> Result<Found> {
     }
 }
 
-fn is_folder(place: &str) -> Result<bool> {
+pub fn is_folder(place: &str) -> Result<bool> {
     Ok(if is_remote(place) {
         if_readable(has_files(place))? == Some(true)
     } else {
@@ -97,6 +97,13 @@ pub fn matching(
         |log: &'static str| all.iter().filter_map(move |file| Some(file.place.split_once(log)?.0.to_owned()));
     logged.extend(folders_with("/_delta_log/").chain(folders_with("/.hoodie/")));
     sinks.extend(folders_with("/_spark_metadata/"));
+    // A store shows an empty folder by a marker.
+    sinks.extend(
+        all.iter()
+            .filter_map(|it| it.place.strip_suffix("/_spark_metadata"))
+            .filter(|it| is_remote(it))
+            .map(String::from),
+    );
     let (mut files, passed_over): (Vec<_>, Vec<_>) = all
         .into_iter()
         .filter(|file| matches(pattern.as_ref(), &below(file)))

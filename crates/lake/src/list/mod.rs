@@ -216,7 +216,14 @@ impl Listing {
     fn keep_committed(&mut self) -> Result<()> {
         let partitions =
             self.searched.iter().map(|(folder, _)| folder).filter(|it| name_of(it).contains('='));
-        self.sinks.extend(spark::sinks_above(partitions.chain(&self.named).map(String::as_str))?);
+        // A log that is still empty is in no list of files.
+        let local = self
+            .files
+            .iter()
+            .map(|file| &file.place)
+            .filter(|it| !is_remote(it) && spark::may_have_written(it));
+        self.sinks
+            .extend(spark::sinks_above(partitions.chain(&self.named).chain(local).map(String::as_str))?);
         self.sinks.iter().try_for_each(|sink| spark::keep_committed(sink, &mut self.files, &mut self.notes))
     }
 
@@ -272,8 +279,7 @@ impl Listing {
             }
             Found::Pattern(base, pattern) => self.search(base, Some(pattern))?,
             Found::File(file) => {
-                // Spark gives every file that it writes such a name.
-                self.named.extend(name_of(place).starts_with("part-").then(|| place.into()));
+                self.named.extend(spark::may_have_written(place).then(|| place.into()));
                 vec![file]
             }
         };

@@ -10,11 +10,14 @@ use serde::Deserialize;
 use super::{File, folder, name_of, parent};
 use crate::bad_file;
 use crate::object::read_whole;
-use crate::store::if_readable;
 
 #[derive(Deserialize)]
 struct Entry {
     path: String,
+}
+
+pub fn may_have_written(place: &str) -> bool {
+    name_of(place).starts_with("part-")
 }
 
 /// The sinks that these files or folders are in, or of which they are partitions.
@@ -25,7 +28,7 @@ pub fn sinks_above<'a>(places: impl Iterator<Item = &'a str>) -> Result<Vec<Stri
     };
     let mut sinks = Vec::new();
     for folder in places.flat_map(above).unique() {
-        if if_readable(folder::has_files(&format!("{folder}/_spark_metadata")))? == Some(true) {
+        if folder::is_folder(&format!("{folder}/_spark_metadata"))? {
             sinks.push(folder.into());
         }
     }

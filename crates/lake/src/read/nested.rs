@@ -184,7 +184,14 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
         return Ok(new_null_array(to, values.len()));
     }
     // A cast would take a number for days or microseconds since 1970. It is read as it would be in CSV.
-    let is_spelled = values.data_type().is_numeric() && to.is_temporal();
+    // And it would multiply a float to make a decimal, which adds false digits.
+    let is_spelled = values.data_type().is_numeric() && to.is_temporal()
+        || values.data_type().is_floating() && to.is_decimal();
+    // A day is the one that it was in its own zone, and a text keeps its offset.
+    if let (DataType::Timestamp(_, Some(_)), DataType::Date32 | DataType::Utf8View) = (values.data_type(), to)
+    {
+        return strictly(values, to);
+    }
     if values.data_type().is_string() || values.data_type().is_binary() || is_spelled {
         let texts = strictly(&strictly(values, &DataType::LargeUtf8)?, &DataType::Utf8View)?;
         // Texts that stay texts have NULLs of their own.

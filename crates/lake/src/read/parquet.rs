@@ -76,6 +76,12 @@ impl ParquetFile {
         Ok(Self { chunks, footer, fields, index })
     }
 
+    /// An empty frame has columns with no type.
+    pub fn lacks_rows_and_types(&self) -> bool {
+        self.footer.metadata().file_metadata().num_rows() == 0
+            && self.fields.iter().any(|it| it.data_type().is_null())
+    }
+
     /// Each with the index of its top-level field.
     pub fn leaves(&self, reading: &Reading) -> Result<Vec<(Leaf, usize)>> {
         let (keeps_whole, mut all) = (|name: &str| reading.keeps_whole(name), Vec::new());

@@ -54,12 +54,17 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
             "it is a {format} file; name only those of {wanted}, with a pattern such as '*.{wanted}'"
         )));
     }
+    let may_be_nulls = reading.options.header == Some(false)
+        && reading.columns.len() == 1 + file.constants.len()
+        && !text.is_empty();
     let rest = || rejoined(text, stream);
     match format {
         Format::Parquet if is_packed => Err(bad_file("it is Parquet inside gzip or zstd; unpack it first")),
         Format::Parquet => Ok(Opened::Parquet(ParquetFile::open(object, file, reading)?)),
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
-        Format::Csv if text.trim_ascii().is_empty() && (text.len() as u64) < START_BYTES => Ok(Opened::Empty),
+        Format::Csv if !may_be_nulls && text.trim_ascii().is_empty() && (text.len() as u64) < START_BYTES => {
+            Ok(Opened::Empty)
+        }
         Format::Csv => {
             let object = object.clone();
             let reopen = Arc::new(move |reading: &Reading| Ok(buffered(unpacked(&object, reading)?.0)));

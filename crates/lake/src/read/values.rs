@@ -110,15 +110,33 @@ pub fn parse_some_plain<'a>(
     is_plain: impl Fn(usize) -> bool,
 ) -> Result<ArrayRef, Misfit> {
     let reader = PrimitiveReader { column, is_plain: &is_plain };
-    let is_null = |value: &str| column.nulls.iter().any(|null| null == value.trim_ascii());
+    // A column of floats has `-999.0` for the mark `-999`.
+    let adds_nothing =
+        |rest: &str| rest.is_empty() || column.data_type.is_numeric() && rest.trim_end_matches('0') == ".";
+    let is_null = |value: &str| {
+        column
+            .nulls
+            .iter()
+            .any(|null| value.trim_ascii().strip_prefix(null.as_str()).is_some_and(adds_nothing))
+    };
     let values = values.map(|value| value.filter(|value| !is_null(value)));
     let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
     let is_amount = |value: &str| may_round || !is_code(value);
+    // A guess is made again for a value in another spelling.
+    let is_chosen = column.origin != Origin::Guessed;
     match *data_type {
-        DataType::Int8 => reader.read::<Int8Type>(values, |it| integer(it).filter(|_| is_amount(it))),
-        DataType::Int16 => reader.read::<Int16Type>(values, |it| integer(it).filter(|_| is_amount(it))),
-        DataType::Int32 => reader.read::<Int32Type>(values, |it| integer(it).filter(|_| is_amount(it))),
-        DataType::Int64 => reader.read::<Int64Type>(values, |it| integer(it).filter(|_| is_amount(it))),
+        DataType::Int8 => {
+            reader.read::<Int8Type>(values, |it| integer(it, is_chosen).filter(|_| is_amount(it)))
+        }
+        DataType::Int16 => {
+            reader.read::<Int16Type>(values, |it| integer(it, is_chosen).filter(|_| is_amount(it)))
+        }
+        DataType::Int32 => {
+            reader.read::<Int32Type>(values, |it| integer(it, is_chosen).filter(|_| is_amount(it)))
+        }
+        DataType::Int64 => {
+            reader.read::<Int64Type>(values, |it| integer(it, is_chosen).filter(|_| is_amount(it)))
+        }
         DataType::Float32 => reader.read::<Float32Type>(values, |value| {
             let number = Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value));
             let is_changed = |it| is_code(value) || outgrows_float(value, it) || loses_places(value, it);
@@ -127,7 +145,9 @@ pub fn parse_some_plain<'a>(
         DataType::Float64 => reader.read::<Float64Type>(values, |value| {
             double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
         }),
-        DataType::Date32 => reader.read::<Date32Type>(values, date),
+        DataType::Date32 => {
+            reader.read::<Date32Type>(values, |it| date(it).or_else(|| midnight(it).filter(|_| is_chosen)))
+        }
         DataType::Timestamp(..) => reader.read::<TimestampMicrosecondType>(values, |value| {
             let (micros, rest) = nanoseconds(value)?;
             (rest == 0 && !is_finer_than_nanoseconds(value) || may_round).then_some(micros)
@@ -204,12 +224,25 @@ impl PrimitiveReader<'_> {
 }
 
 /// pandas writes `12.0` in a column of whole numbers that has a NULL. Three zeros may be thousands, and are not dropped.
+/// `any_spelling` also takes R's `1e+05` and a database's `5.0000`.
 #[inline]
-fn integer<T: std::str::FromStr>(value: &str) -> Option<T> {
+fn integer<T: std::str::FromStr + TryFrom<i128>>(value: &str, any_spelling: bool) -> Option<T> {
+    // Excel's `1.23457E+11` has lost digits.
+    let exactly = || {
+        decimal(value, 38, 0, false)
+            .filter(|_| any_spelling && !value.ends_with(".000") && !value.contains('E'))
+    };
     value
         .parse()
         .ok()
         .or_else(|| value.strip_suffix(".0").or_else(|| value.strip_suffix(".00"))?.parse().ok())
+        .or_else(|| exactly()?.try_into().ok())
+}
+
+/// pandas writes a date in JSON as `2026-01-01T00:00:00.000`.
+fn midnight(value: &str) -> Option<i32> {
+    let (day, time) = value.split_once([' ', 'T'])?;
+    date(day).filter(|_| matches!(time.trim_start_matches(['0', ':', '.']), "" | "Z"))
 }
 
 /// Of a number: whether it is more likely a postcode, a telephone number or a code like `038.9`, which would lose its start.

@@ -9,6 +9,7 @@ use super::Seen;
 use super::conventions::Conventions;
 use super::kind::refusal;
 use crate::findings::{Finding, Findings};
+use crate::options::DecimalMark;
 use crate::read::notation::may_be_same_unit;
 use crate::reading::{Column, Origin};
 
@@ -23,7 +24,8 @@ impl Seen {
         let (name, evidence, mut found) = (column.name.clone(), &self.evidence, Vec::new());
         let is_text = column.data_type == DataType::Utf8View && column.logical_type.is_none();
         let is_plain = column.data_type.is_numeric() && evidence.numbers.rewritten.count == 0;
-        let shows_type = evidence.has_values() || self.leaves.iter().any(|leaf| !leaf.data_type.is_null());
+        let shows_type = evidence.has_values() && !evidence.tally(DecimalMark::Point).has_only_a_sign()
+            || self.leaves.iter().any(|leaf| !leaf.data_type.is_null());
         let was_untyped = is_text && earlier.has_open(Finding::Untyped, &name);
         let may_be_versions = is_plain && earlier.has_open(Finding::MaybeVersions, &name);
         match column.origin {

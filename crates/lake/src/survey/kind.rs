@@ -189,6 +189,13 @@ impl Tally {
         kinds.iter().filter_map(|kind| self.kinds.get(kind)).map(|it| it.count).sum()
     }
 
+    /// Whether all its values are one sign such as `-` or `?`, which more likely stands for none.
+    pub fn has_only_a_sign(&self) -> bool {
+        self.kinds.len() == 1
+            && self.texts.len() == 1
+            && !self.texts.iter().any(|it| it.contains(char::is_alphanumeric))
+    }
+
     fn has_only_marks(&self) -> bool {
         let is_sheet_error = |text: &String| text.starts_with('#') && text.ends_with(['!', '?']);
         self.texts.len() == 1 || self.texts.iter().any(is_sheet_error)

@@ -26,11 +26,12 @@ pub struct Look {
     pub has_empty_rows: bool,
     /// Whether CSV loses the spaces around its fields, though no flag says so.
     pub trims_unasked: bool,
+    pub has_escapes: bool,
     /// What the user should be told of the lines that were left out.
     pub notes: Vec<String>,
     /// The same of rows of totals, which differ from file to file.
     pub about_totals: Option<String>,
-    /// Whether it is text, and has no row.
+    /// Whether it has no row, and needs some to show its types.
     pub lacks_rows: bool,
     /// Whether the file has nothing more to show.
     pub is_whole: bool,
@@ -80,11 +81,14 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             }
         }
     };
-    let mut empty_objects = IndexSet::new();
+    let (mut empty_objects, mut has_escapes) = (IndexSet::new(), false);
     let (mut has_empty_rows, mut trims_unasked, mut notes) = (false, false, Vec::new());
     let (mut about_totals, mut has_rows, mut is_whole, mut outermost) = (None, false, true, IndexMap::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
-        Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
+        Opened::Parquet(parquet) => {
+            has_rows = reading.declared.is_some() || !parquet.lacks_rows_and_types();
+            Ok(Shape::Parquet(parquet.leaves(reading)?))
+        }
         Opened::Empty => Ok(Shape::Empty),
         Opened::Csv(mut reader) => {
             require_header(&reader.names, reading)?;
@@ -109,7 +113,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             if has_empty_rows && !is_sheet {
                 return Err(empty_rows_error());
             }
-            is_whole = reader.has_ended;
+            (is_whole, has_escapes) = (reader.has_ended, reader.dialect.has_escapes);
             about_totals = reader
                 .totals_left_out()
                 .map(|rows| format!("The totals of {short_name} are left out: {rows}."));
@@ -155,13 +159,14 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             Ok(Shape::Json)
         }
     })?;
-    let lacks_rows = !has_rows && !matches!(shape, Shape::Parquet(_));
+    let lacks_rows = !has_rows;
     Ok(Look {
         shape,
         evidence,
         empty_objects,
         has_empty_rows,
         trims_unasked,
+        has_escapes,
         notes,
         about_totals,
         lacks_rows,

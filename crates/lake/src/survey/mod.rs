@@ -18,6 +18,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::util::display::array_value_to_string;
 use ballpark_error::{Error, Result};
 use ballpark_sql::type_name;
 use ballpark_storage::LogicalType;
@@ -38,7 +39,7 @@ use crate::list::Declared;
 use crate::options::{Treatment, covers, is_inside};
 use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
-use crate::read::values::TIMESTAMP;
+use crate::read::values::{self, TIMESTAMP};
 use crate::reading::{Column, Origin, Stage, find, unpadded};
 use crate::{File, Listing, NO_ROWS, Options, Reading, SAMPLE_IN_DOUBT, bad_file};
 
@@ -127,6 +128,7 @@ fn survey_to(
         field_names: Vec::new(),
         stage,
         has_semicolons: None,
+        has_escapes: false,
     };
 
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
@@ -140,6 +142,7 @@ fn survey_to(
         return too_little();
     }
     require_content(listing, &sample, &looks, table.is_some() || !options.types.is_empty())?;
+    reading.has_escapes = looks.iter().any(|look| look.has_escapes);
     reading.options.spare_namesakes(looks.iter().map(Look::names));
     if looks.iter().any(|look| look.has_empty_rows) {
         reading.options.text.empty_rows.get_or_insert(Treatment::Skip);
@@ -297,11 +300,9 @@ fn require_distinct_folders(column: &Column, files: &[File], options: &Options) 
     let constants = files.iter().flat_map(|file| &file.constants).unique();
     for value in constants.filter(|it| options.renamed(&it.0).eq_ignore_ascii_case(name)).flat_map(|it| &it.1)
     {
-        let number = if value.contains('.') {
-            value.trim_end_matches('0').trim_end_matches('.')
-        } else {
-            unpadded(value)
-        };
+        let parsed =
+            values::parse(std::iter::once(Some(unpadded(value))), column).ok().filter(|it| it.is_valid(0));
+        let Some(number) = parsed.and_then(|it| array_value_to_string(&it, 0).ok()) else { continue };
         if let Some(other) = spellings.insert(number, value).filter(|other| *other != value) {
             let advice = format!(
                 "give --type {name}=VARCHAR to keep them apart, or --type {name}={}",

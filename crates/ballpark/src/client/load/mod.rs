@@ -1,5 +1,6 @@
 //! `ballpark load`: files, folders, buckets and tables, as a single atomic load. `ballpark sync` repeats it for what is new.
 
+mod filtered;
 mod note;
 mod parts;
 mod sync;
@@ -107,6 +108,7 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
         replacing,
         allow_outside_range,
         files_seen: None,
+        is_first_sync: false,
         has_note: AtomicBool::default(),
         has_former_key: false,
         say,
@@ -126,7 +128,8 @@ impl Target {
 
 /// The version of each file that a table has had, by the name that a listing would give it.
 fn recorded_files(provenance: &Provenance) -> BTreeMap<String, String> {
-    provenance.files.iter().map(|(name, version)| (canonical(name), version.clone())).collect()
+    let files = provenance.files.iter().filter(|(name, _)| *name != Findings::NO_FILE);
+    files.map(|(name, version)| (canonical(name), version.clone())).collect()
 }
 
 /// One atomic load.
@@ -141,6 +144,8 @@ struct Job<'a> {
     allow_outside_range: bool,
     /// For `sync`: the digest of the table's list of files, by which `files` were chosen.
     files_seen: Option<u64>,
+    /// Whether that list is empty.
+    is_first_sync: bool,
     /// Whether there may be a `note` of its id.
     has_note: AtomicBool,
     /// Whether it carries on from a note that an earlier release left, which had the working folder in its name.
@@ -266,7 +271,11 @@ impl Job<'_> {
         let (mut survey, mut filled) = (survey_after(earlier.clone()).await, Vec::new());
         if survey.as_ref().is_err_and(|error| error.code == "bad_value") {
             for name in columns.fields().iter().map(|it| it.name()).filter(|it| earlier.is_untyped(it)) {
-                if self.has_row_where(&format!("{} IS NOT NULL", quoted(name))).await.unwrap_or(false) {
+                if self
+                    .has_row_where(&format!(r"regexp_matches({}, '[\pL\pN]')", quoted(name)))
+                    .await
+                    .unwrap_or(false)
+                {
                     filled.push(name);
                 }
             }
@@ -340,6 +349,8 @@ impl Job<'_> {
         let mut files = self.files.clone();
         let first = files.iter_mut().filter(|file| file.name() == self.files[0].name());
         first.for_each(|file| file.findings = findings.clone());
+        self.mark_filtered(&mut files, reading).await?;
+        self.require_unseen_rows(reading).await?;
         self.send(reading, &files, id, adds_columns).await
     }
 }

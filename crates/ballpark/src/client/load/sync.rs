@@ -9,7 +9,8 @@ use std::time::Duration;
 use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
-use ballpark_lake::{File, Listing, NO_ROWS};
+use ballpark_lake::{File, Findings, Listing, NO_ROWS, Reading};
+use tokio::task::spawn_blocking;
 
 use super::{Job, Target, recorded_files};
 use crate::client::connection::Client;
@@ -78,6 +79,32 @@ async fn look(client: &Client, target: &Target) -> Result<(Arc<Provenance>, Arc<
     Ok((client.sources(&target.table, None).await?.provenance, target.list().await?))
 }
 
+impl Job<'_> {
+    /// A copy of a table has its rows, but not its record of files.
+    pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
+        let table = &self.target.table;
+        if !self.is_first_sync || self.client.schema(table).await?.is_none() {
+            return Ok(());
+        }
+        let (reading, files) = (reading.clone(), self.files.clone());
+        let conditions =
+            spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
+        let mut has_all = !conditions.is_empty();
+        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
+        for condition in conditions {
+            has_all = has_all && self.has_row_where(&condition).await.or_else(unless_passing)?;
+        }
+        if !has_all {
+            return Ok(());
+        }
+        let advice = "first run `ballpark load` on them, with --replace if they are in already";
+        let message = format!(
+            "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
+        );
+        Err(Error::user("other_source", message))
+    }
+}
+
 /// Returns whether there was anything to do.
 async fn catch_up(
     client: &Client,
@@ -95,7 +122,9 @@ async fn catch_up(
     }
     let mut files = listing.files.clone();
     let is_unchanged = |name, then| present.get(name).is_some_and(|now| listing.is_unchanged(now, then));
-    let stale: Vec<_> = loaded.iter().filter(|(name, then)| !is_unchanged(*name, then)).collect();
+    let is_whole = |then: &str| Findings::covers(then, target.reading.filter.as_deref());
+    let stale: Vec<_> =
+        loaded.iter().filter(|(name, then)| !is_unchanged(*name, then) || !is_whole(then)).collect();
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
         // A writer that overwrites a folder empties it first.
@@ -119,8 +148,12 @@ async fn catch_up(
     let stale = stale.first().copied();
     match stale {
         None => files.retain(|file| !loaded.contains_key(file.name())),
-        Some((name, _)) => {
-            let fate = if present.contains_key(name) { "has changed" } else { "is no longer at the source" };
+        Some((name, then)) => {
+            let fate = match present.contains_key(name) {
+                true if is_unchanged(name, then) => "another --where left out rows of it",
+                true => "has changed",
+                false => "is no longer at the source",
+            };
             let situation = format!("{name} was loaded into {}, and {fate}", target.table);
             if !follow_deletions {
                 let advice =
@@ -149,6 +182,7 @@ async fn catch_up(
         replacing,
         allow_outside_range: false,
         files_seen: Some(provenance.digest_of_files()),
+        is_first_sync: loaded.is_empty(),
         has_note: false.into(),
         has_former_key: false,
         say,

@@ -24,6 +24,8 @@ pub struct Layout {
     pub used_width: usize,
     /// As in [`string_fields`].
     pub string_fields: Vec<usize>,
+    /// Whether it has one column and no header, so that even its first line is a NULL if it is empty.
+    pub is_bare_list: bool,
 }
 
 /// Returns the file from its header on, as RFC 4180.
@@ -45,10 +47,16 @@ pub fn open(mut file: Text, reading: &Reading) -> Result<(Layout, Text)> {
     let sample = samples.max_by_key(|it| it.usual_width()).expect("there is a delimiter");
     let header = sample.header(start, reading)?;
     let title = sample.rows[..header].iter().flat_map(Row::filled).next().map(|it| format!("{it:.60}"));
-    let start = &start[sample.rows.get(header).map_or(0, |row| row.offset)..];
+    let is_bare_list =
+        options.header == Some(false) && sample.usual_width().is_none() && options.text.skip_lines <= Some(0);
+    let start = &start[sample
+        .rows
+        .get(header)
+        .filter(|_| !is_bare_list || declared.is_some())
+        .map_or(0, |row| row.offset)..];
 
     let delimiter = given.map_or_else(|| guess_delimiter(start, options.header != Some(false)), Ok)?;
-    let dialect = guess_dialect(start, delimiter, is_whole, options);
+    let dialect = guess_dialect(start, delimiter, is_whole, reading);
     let Sample { rows } = Sample::of(&Rewriter::new(dialect).rewrite(start), delimiter, is_whole, options);
     let rows = rows.iter().skip(1).filter(|row| !row.is_blank()).collect_vec();
     let width = rows.iter().map(|row| row.cells.len()).all_equal_value().ok().filter(|_| rows.len() > 1);
@@ -60,7 +68,10 @@ pub fn open(mut file: Text, reading: &Reading) -> Result<(Layout, Text)> {
     if dialect.is_padded || dialect.has_escapes {
         file = buffered(Rewriter::new(dialect).reading(file));
     }
-    Ok((Layout { dialect, title, width, used_width: last_used.unwrap_or(0) + 1, string_fields }, file))
+    Ok((
+        Layout { dialect, title, width, used_width: last_used.unwrap_or(0) + 1, string_fields, is_bare_list },
+        file,
+    ))
 }
 
 /// A first line such as `sep=;` tells Excel the delimiter.
@@ -244,7 +255,8 @@ fn count_lines(text: &[u8]) -> usize {
         - text.windows(2).filter(|it| it == b"\r\n").count()
 }
 
-fn guess_dialect(start: &[u8], delimiter: u8, is_whole: bool, options: &Options) -> Dialect {
+fn guess_dialect(start: &[u8], delimiter: u8, is_whole: bool, reading: &Reading) -> Dialect {
+    let options = &reading.options;
     // A space inside quotes is no padding, so the quotes must stay in sight.
     let unquoted = Options { no_quotes: true, ..Options::default() };
     let is_padded = match &Sample::of(&without_quoted(start), delimiter, is_whole, &unquoted).rows[..] {
@@ -264,7 +276,8 @@ fn guess_dialect(start: &[u8], delimiter: u8, is_whole: bool, options: &Options)
         let mut quoting = Quoting::new(delimiter);
         quoting.follow(&Rewriter::new(dialect).rewrite(start)).is_ok() && !(is_whole && quoting.is_open())
     };
-    let needs_escapes = || start.contains(&b'\\') && !is_sound(with(false)) && is_sound(with(true));
+    let needs_escapes =
+        || (reading.has_escapes || start.contains(&b'\\') && !is_sound(with(false))) && is_sound(with(true));
     with(options.text.backslash_escapes.unwrap_or_else(needs_escapes))
 }
 

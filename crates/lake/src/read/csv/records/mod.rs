@@ -128,14 +128,14 @@ pub struct RecordReader {
 impl RecordReader {
     pub fn new(file: Text, reading: &Reading, reopen: Reopen) -> Result<Self> {
         let has_header = reading.options.header != Some(false);
-        let (Layout { dialect, title, width, used_width, string_fields }, file) =
+        let (Layout { dialect, title, width, used_width, string_fields, is_bare_list }, file) =
             layout::open(file, reading)?;
         let Dialect { delimiter, has_quotes, .. } = dialect;
         let mut reader = Self {
             names: Vec::new(),
             dialect,
             title,
-            fields: 0,
+            fields: is_bare_list.into(),
             string_fields,
             options: reading.options.text.clone(),
             had_empty_rows: false,

@@ -143,6 +143,16 @@ impl RecordReader {
     /// Notes under a table have words in their first field and nothing else, unlike every row above them.
     fn require_no_notes(&self) -> Result<()> {
         let rows = self.rows();
+        let count = (self.next_row + rows.len() as u64).saturating_sub(2);
+        if rows.len() > 0
+            && [format!("({count} rows)"), format!("({count} row)")]
+                .iter()
+                .any(|it| it == rows.cell(rows.len() - 1, 0))
+        {
+            return Err(bad_file(
+                "its last line counts its rows, as psql's does; give --skip-footer 1 to leave it out",
+            ));
+        }
         let is_lone = |&row: &usize| (1..rows.fields).all(|field| rows.cell(row, field).is_empty());
         let is_words = |text: &str| !text.is_empty() && !is_number_or_date(text);
         let notes =

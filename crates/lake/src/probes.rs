@@ -1,0 +1,47 @@
+//! Questions about a load's rows that are settled before any is sent.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::util::display::array_value_to_string;
+use ballpark_error::Result;
+use ballpark_sql::{column_type_name, quoted};
+use itertools::Itertools;
+
+use crate::{File, Reading};
+
+/// A row is known well enough by so many values of up to so many bytes.
+const COMPARED_VALUES: usize = 32;
+const COMPARED_BYTES: usize = 200;
+
+impl Reading {
+    pub fn filters_out_any(&self, file: File) -> Result<bool> {
+        let mut others = self.clone();
+        let Some(filter) = &mut others.options.filter else { return Ok(false) };
+        *filter = format!("({filter}\n) IS NOT TRUE");
+        Ok(Arc::new(others).first_rows(vec![file])?.is_some())
+    }
+
+    /// For a few of the first rows, SQL conditions that only their like meet.
+    pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
+        let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
+        let condition = |row| {
+            let terms =
+                rows.schema_ref().fields().iter().zip(rows.columns()).filter_map(|(field, values)| {
+                    let text =
+                        array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
+                    let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
+                    Some(match values.is_null(row) {
+                        true => format!("{name} IS NULL"),
+                        false => format!("{name} = CAST('{text}' AS {})", column_type_name(field)),
+                    })
+                });
+            terms.take(COMPARED_VALUES).join(" AND ")
+        };
+        Ok([0, rows.num_rows() / 2, rows.num_rows() - 1].into_iter().dedup().map(condition).collect())
+    }
+
+    fn first_rows(self: &Arc<Self>, files: Vec<File>) -> Result<Option<RecordBatch>> {
+        self.batches(files, |_, _| {}).filter_ok(|rows| rows.num_rows() > 0).next().transpose()
+    }
+}

@@ -1,0 +1,24 @@
+"""Open bugs of loading files. docs/known-issues.md describes them."""
+
+import pytest
+from sources import accepts, value
+from test_remnants import StillOpen
+
+UNMARKED = {
+    "W14": ("carrier,x\nAlder,100\nBirch,150\n,250\nCedar,50\n", 150),
+    "W15": ("app,x\nyard,1.10\ngate,1.20\n", "1.20"),
+    "FD04": ('i,x\n0,"C:\\\\dir, old"\n', "C:\\dir, old"),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    return module_up("--workers 1")
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+@pytest.mark.parametrize("bug", UNMARKED)
+def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
+    (text, wanted), table = UNMARKED[bug], bug.lower()
+    if accepts(cluster, "load", table, "-", input=text) and value(cluster, f"SELECT MAX(x) FROM {table}") != wanted:
+        raise StillOpen
