@@ -39,8 +39,8 @@ pub use format::{PAGE_VALUES, stored_integers, tidy_dictionaries};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
 pub use logical_type::{
-    LOCAL_TIME, LogicalType, canonicalize, local_unless_instant, stored_field, stored_like, with_local_times,
-    without_logical_types,
+    AS_MARKED, LOCAL_TIME, LogicalType, canonicalize, local_unless_instant, stored_field, stored_like,
+    with_local_times, without_logical_types,
 };
 pub use paging::{Reader, map_file};
 pub use position::{PartitionId, Position, partition_of, positions, positions_agree, positions_of_partition};

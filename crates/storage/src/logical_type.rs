@@ -121,8 +121,14 @@ pub fn local_unless_instant(column: Field) -> Field {
     }
 }
 
-/// The same for each column.
+/// In the metadata of a schema whose columns are to be stored with just the marks that they have, as those of a backup are.
+pub const AS_MARKED: &str = "ballpark.as_marked";
+
+/// [`local_unless_instant`] for each column, unless the schema is [`AS_MARKED`].
 pub fn with_local_times(schema: &Schema) -> SchemaRef {
+    if schema.metadata().contains_key(AS_MARKED) {
+        return schema.clone().into();
+    }
     let fields = schema.fields().iter().map(|it| local_unless_instant(Field::clone(it)));
     Arc::new(Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone()))
 }

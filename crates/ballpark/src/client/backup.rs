@@ -27,7 +27,7 @@ use ballpark_cluster::{
 };
 use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
-use ballpark_storage::{SegmentId, Store};
+use ballpark_storage::{AS_MARKED, SegmentId, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -457,6 +457,13 @@ async fn make_note(client: &Client, table: &str, key: &str, schema: SchemaRef) -
     client.load(&load, || Ok(no_rows(schema.clone()))).await.map(drop)
 }
 
+/// The schema of a load that restores a table with these files.
+fn as_backed_up(schema: &Schema, files: &BTreeMap<String, String>) -> SchemaRef {
+    let mut schema = Arc::unwrap_or_clone(naming_files(schema, files));
+    schema.metadata.insert(AS_MARKED.into(), "true".into());
+    schema.into()
+}
+
 fn no_rows(schema: SchemaRef) -> Source {
     Source { schema, batches: Box::new(std::iter::empty()) }
 }
@@ -485,7 +492,7 @@ fn load_id_of(table: &BackedUpTable) -> String {
 async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Result<u64> {
     let (definition, ids, load_id) = (&table.definition, segment_ids(table)?, load_id_of(table));
     for (key, files) in &table.notes {
-        make_note(client, &definition.name, key, naming_files(&definition.schema, files)).await?;
+        make_note(client, &definition.name, key, as_backed_up(&definition.schema, files)).await?;
     }
     let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
     let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
@@ -514,7 +521,7 @@ async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Res
                 Err(error) => Box::new(std::iter::once(Err(error))),
             }
         });
-        Ok(Source { schema: naming_files(&definition.schema, files), batches: Box::new(batches) })
+        Ok(Source { schema: as_backed_up(&definition.schema, files), batches: Box::new(batches) })
     };
     let pieces = pieces_of(&table.files);
     if pieces.len() <= 1 {
@@ -529,7 +536,7 @@ async fn restore_rows(client: &Client, dir: &Path, table: &BackedUpTable) -> Res
     };
     client.load(&part(0), || source(&BTreeMap::new())).await?;
     for (number, files) in (1..).zip(pieces) {
-        client.load(&part(number), || Ok(no_rows(naming_files(&definition.schema, &files)))).await?;
+        client.load(&part(number), || Ok(no_rows(as_backed_up(&definition.schema, &files)))).await?;
     }
     let digest = client.sources(&staging_name(&definition.name, &key), None).await?.provenance.digest;
     let Load { table_id, since, .. } = load;
