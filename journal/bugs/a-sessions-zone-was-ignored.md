@@ -15,6 +15,7 @@ W12, W69, CA19, and a part of W20. Found by model testers of the clients.
 | **Write the zone into the plan** | Chosen. The planner already follows instants. `dialect/session_zone.rs` puts a call that names the zone wherever the zone counts, so no worker knows of sessions. |
 
 A new plain column is marked as a local time. One with neither mark is never converted, so its queries keep their meaning beside an instant, and an offset beside it is still refused.
+A restore is a load, so at first it marked such columns too. It now keeps the marks that the backup has.
 A view that hides rows is computed in UTC. A reader could otherwise move a bound such as `t < '2026-03-08'` by half a day.
 A transaction's time travels with the zone, so changes have it too.
 

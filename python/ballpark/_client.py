@@ -345,6 +345,13 @@ def _pause(failures: int, error: Error) -> float:
     return (error.code == "overloaded") + min(0.2 * 2.0 ** min(failures - 1, 4), 2) * random.uniform(1, 2)
 
 
+def _pieces(batch: pa.RecordBatch) -> list[pa.RecordBatch]:
+    """Long rows may lie together. A dictionary is as large in an empty slice, so it does not count."""
+    if len(batch) < 2 or batch.nbytes - batch.slice(0, 0).nbytes <= 2 * BATCH_BYTES:
+        return [batch]
+    return _pieces(batch.slice(0, len(batch) // 2)) + _pieces(batch.slice(len(batch) // 2))
+
+
 def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:
     """The end marker comes only after the last batch, and a coordinator commits nothing without it."""
     sink = io.BytesIO()
@@ -355,7 +362,8 @@ def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:
     ]
     rows = rows.cast(pa.schema(plain))
     writer = pa.ipc.new_stream(sink, rows.schema)
-    for batch in rows.to_batches(max_chunksize=max(1, BATCH_BYTES * len(rows) // max(1, rows.nbytes))):
+    batches = rows.to_batches(max_chunksize=max(1, BATCH_BYTES * len(rows) // max(1, rows.nbytes)))
+    for batch in (piece for batch in batches for piece in _pieces(batch)):
         writer.write_batch(batch)
         yield sink.getvalue()
         sink.seek(0)

@@ -182,7 +182,7 @@ def test_jdbc(cluster, zone):
     assert done.stdout.splitlines() == [
         "tables: sales",
         "schemas: pg_catalog public",
-        "types: bool date float4 float8 int2 int4 int8 numeric text timestamp",
+        "types: bool date float4 float8 int2 int4 int8 interval name numeric text time timestamp timestamptz uuid",
         "keys and indexes: none",
         "columns: id int8, shop int4, region text, amount numeric",
         *["row: 9007199254740993 -12345.60 2026-04-01 2026-04-01 08:30:00.25 true"] * 8,

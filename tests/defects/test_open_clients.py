@@ -38,7 +38,6 @@ def test_W33_a_session_loses_a_group_that_its_user_has_left(company):  # noqa: F
         raise StillOpen
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="the message is DataFusion's")
 def test_KA17_a_missing_group_by_is_explained_in_the_querys_own_words(up):
     cluster = up("--workers 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS lane, 2 AS kg")

@@ -218,7 +218,6 @@ def test_a_time_of_day_and_a_span_may_be_parameters_over_flight_sql(cluster):
         assert later.fetchall() == [(datetime.datetime(2026, 7, 1, 16, 5) + span,)]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="JDBC's getMaxColumnNameLength asks this")
 def test_the_catalog_says_how_long_a_name_may_be(db):
     assert db.execute("SELECT typlen FROM pg_catalog.pg_type WHERE typname = 'name'").fetchall() == [(64,)]
 
@@ -230,18 +229,18 @@ def test_a_bound_does_not_take_the_name_of_a_column_in_csv(cluster):
     assert heading == "kg,kg_low_,kg_high_,kg_low,kg_low_low,kg_low_high"
 
 
-@pytest.mark.parametrize("condition", ["kg = ANY($1) AND kg = ANY($1::INT[])", "kg = ANY($1::NUMERIC[])"])
-def test_a_list_is_not_rounded_unasked(db, condition):
+def test_a_list_is_not_rounded_unasked(db):
+    cursor, values = psycopg.RawCursor(db), [[Decimal("3.0001")]]
+    assert cursor.execute("SELECT kg FROM shops WHERE kg = ANY($1) AND kg = ANY($1::INT[])", values).fetchall() == []
     with pytest.raises(psycopg.Error):
-        psycopg.RawCursor(db).execute(f"SELECT kg FROM shops WHERE {condition}", [[Decimal("3.0001")]])
+        cursor.execute("SELECT kg FROM shops WHERE kg = ANY($1::NUMERIC[])", values)
 
 
 def test_what_is_taken_from_a_date_is_not_asked_for_as_one(db):
     db.pgconn.prepare(b"earlier", b"SELECT seen::DATE - $1 FROM shops")
-    assert db.pgconn.describe_prepared(b"earlier").param_type(0) == psycopg.postgres.types["text"].oid
+    assert db.pgconn.describe_prepared(b"earlier").param_type(0) == psycopg.postgres.types["numeric"].oid
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is described with a bare NULL, and needs a cast")
 def test_a_span_with_no_type_can_be_described(db):
     db.pgconn.prepare(b"later", b"SELECT seen + $1 FROM shops")
     assert db.pgconn.describe_prepared(b"later").param_type(0) == psycopg.postgres.types["interval"].oid

@@ -31,6 +31,7 @@ pub trait Viewer: Debug + Send + Sync {
     fn require_read(&self, access: &Access, relation: &str) -> Result<()>;
     fn require_write(&self, access: &Access, relation: &str) -> Result<()>;
     fn clock(&self) -> Clock;
+    fn name(&self) -> &str;
 }
 
 /// What a session makes of time.
@@ -52,6 +53,10 @@ pub struct Viewpoint {
 impl Snapshot {
     pub fn seen_by(&self, viewer: Arc<dyn Viewer>, latest: Arc<Self>) -> Arc<Self> {
         Arc::new(Self { viewpoint: Some(Viewpoint { viewer, latest }), ..self.clone() })
+    }
+
+    pub fn viewer_name(&self) -> Option<&str> {
+        Some(self.viewpoint.as_ref()?.viewer.name())
     }
 
     pub fn clock(&self) -> Clock {

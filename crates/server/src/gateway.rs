@@ -156,8 +156,7 @@ impl Gateway {
         let cancellation = audit.watch_commit();
         let loading = async {
             self.require_loader(caller, &table).await?;
-            let schema = ballpark_storage::with_local_times(&request.schema);
-            let request = LoadRequest { writer: Some(caller.clone()), schema, ..request };
+            let request = LoadRequest { writer: Some(caller.clone()), ..request };
             self.coordinator.load_telling(request, rows, &cancellation).await
         };
         let advice = "send the load to another under the same id, and it will count once";

@@ -75,9 +75,17 @@ pub fn has_parameter_for_list(sql: &str) -> bool {
     })
 }
 
-/// Turns `= ANY($1)` into `IN $1` and `<> ALL($1)` into `NOT IN $1`, and says which parameters are lists for that, each with
-/// the type of its items if it is cast, as in `$1::INT[]`. One that also stands elsewhere is left as it is.
-pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, Option<String>>) {
+/// A parameter where it stands for a list.
+#[derive(Clone, PartialEq)]
+pub struct List {
+    pub parameter: usize,
+    /// The type of its items, if it is cast as in `$1::INT[]`.
+    pub cast: Option<String>,
+}
+
+/// Turns `= ANY($1)` into `IN $1` and `<> ALL($1)` into `NOT IN $1`, and says which numbers then stand for lists. With a second
+/// cast, a parameter gets a number beyond the statement's own. One that also stands elsewhere is left as it is.
+pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, List>) {
     use Token::{DoubleColon, LBracket, LParen, RBracket, RParen, Word};
     let tokens = tokens(sql).unwrap_or_default();
     let comparisons = (0..tokens.len()).filter_map(|at| {
@@ -106,17 +114,19 @@ pub fn with_lists_after_in(sql: &str) -> (String, HashMap<usize, Option<String>>
         .iter()
         .filter_map(|(token, _)| number_of(token))
         .for_each(|number| *other_uses.entry(number).or_default() += 1);
-    // A list is bound once, so a use with another cast is one elsewhere.
-    let casts: HashMap<_, _> =
-        comparisons.iter().map(|(number, _, cast, _)| (*number, cast.clone())).collect();
-    let alike = comparisons.iter().filter(|(number, _, cast, _)| casts[number] == *cast);
-    alike.for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
+    comparisons.iter().for_each(|(number, ..)| *other_uses.entry(*number).or_default() -= 1);
     let (mut written, mut copied, mut lists) = (String::new(), 0, HashMap::new());
-    for (number, test, cast, place) in comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0)
+    let mut last = other_uses.keys().copied().max().unwrap_or(0);
+    for (parameter, test, cast, place) in
+        comparisons.into_iter().filter(|(number, ..)| other_uses[number] == 0)
     {
+        let list = List { parameter, cast };
+        let is_taken = lists.get(&parameter).is_some_and(|first| *first != list);
+        last += usize::from(is_taken);
+        let number = if is_taken { last } else { parameter };
         written += &format!("{} {test} ${number} ", &sql[copied..place.start]);
         copied = place.end;
-        lists.insert(number, cast);
+        lists.insert(number, list);
     }
     (written + &sql[copied..], lists)
 }
@@ -130,20 +140,28 @@ pub fn bind(sql: &str, values: &[String]) -> Result<String> {
         let value =
             value.ok_or_else(|| Error::user("bad_request", format!("no value was given for ${number}")))?;
         let value = digits_of(value).filter(|_| sort_keys.contains(&place.start)).unwrap_or(value);
-        bound += &format!("{}({value})", &sql[copied..place.start]);
+        let before = &sql[copied..place.start];
+        // The grammar takes nothing but a text after ESCAPE.
+        let is_escape =
+            before.split_whitespace().next_back().is_some_and(|it| it.eq_ignore_ascii_case("escape"))
+                && matches!(tokens(value).as_deref(), Some([(Token::SingleQuotedString(_), _)]));
+        bound += &if is_escape { format!("{before}{value} ") } else { format!("{before}({value})") };
         copied = place.end;
         check_length(&bound)?;
     }
     Ok(bound + &sql[copied..])
 }
 
-/// Where each parameter begins that is a whole item of an ORDER BY. A whole number there is a column's place.
+/// Where each parameter begins that is a whole item of an ORDER BY or a GROUP BY. A whole number there is a column's place.
 fn parameters_to_sort_by(sql: &str) -> HashSet<usize> {
-    use Keyword::{ASC, BY, DESC, FETCH, LIMIT, NULLS, OFFSET, ORDER};
+    use Keyword::{
+        ASC, BY, DESC, EXCEPT, FETCH, GROUP, HAVING, INTERSECT, LIMIT, NULLS, OFFSET, ORDER, QUALIFY, SELECT,
+        UNION, WINDOW,
+    };
     let tokens = tokens(sql).unwrap_or_default();
     let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |(token, _)| token);
     let is = |at, words: &[Keyword]| matches!(token(at), Token::Word(word) if words.contains(&word.keyword));
-    // Whether an ORDER BY is being read, and the same outside each open parenthesis.
+    // Whether such a list is being read, and the same outside each open parenthesis.
     let (mut is_sorting, mut outer, mut found) = (false, Vec::new(), HashSet::new());
     for (at, (current, place)) in tokens.iter().enumerate() {
         match current {
@@ -153,11 +171,19 @@ fn parameters_to_sort_by(sql: &str) -> HashSet<usize> {
                 let ends_item =
                     matches!(token(at + 1), Token::Comma | Token::RParen | Token::SemiColon | Token::EOF);
                 found.extend(
-                    (ends_item || is(at + 1, &[ASC, DESC, NULLS, FETCH, LIMIT, OFFSET]))
-                        .then_some(place.start),
+                    (ends_item
+                        || is(
+                            at + 1,
+                            &[
+                                ASC, DESC, NULLS, FETCH, LIMIT, OFFSET, HAVING, WINDOW, QUALIFY, ORDER,
+                                UNION, EXCEPT, INTERSECT,
+                            ],
+                        ))
+                    .then_some(place.start),
                 );
             }
-            _ => is_sorting |= is(at, &[ORDER]) && is(at + 1, &[BY]),
+            _ if is(at, &[SELECT]) => is_sorting = false,
+            _ => is_sorting |= is(at, &[ORDER, GROUP]) && is(at + 1, &[BY]),
         }
     }
     found

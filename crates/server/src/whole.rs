@@ -51,7 +51,10 @@ impl Gateway {
         if names.is_empty() {
             return Ok(Vec::new());
         }
-        let sql = text::bind(&text::with_lists_after_in(sql).0, &names)?;
+        let (sql, lists) = text::with_lists_after_in(sql);
+        let again =
+            (names.len() + 1..).map_while(|number| Some(format!("${}", lists.get(&number)?.parameter)));
+        let sql = text::bind(&sql, &Vec::from_iter(names.iter().cloned().chain(again)))?;
         let mut types = self.coordinator.inspect(&sql, caller, ballpark_sql::parameter_types).await?;
         Ok(names.iter().map(|name| types.remove(name)).collect())
     }

@@ -300,15 +300,35 @@ pub fn negate_base(expr: &mut Expr) {
     }
 }
 
-/// DataFusion's LIKE always has an escape, so under `ESCAPE ''` each backslash is escaped.
+/// DataFusion's LIKE always has the backslash as its escape. So under `ESCAPE ''` each backslash is escaped, and a constant
+/// with another escape is respelled.
 pub fn spell_out_no_escape(expr: &mut Expr) {
     if let Expr::Like { pattern, escape_char: Some(escape), .. }
     | Expr::ILike { pattern, escape_char: Some(escape), .. } = expr
-        && escape.value == Value::SingleQuotedString(String::new())
-        && let Some(escaped) = fill(r"replace($1, '\', '\\')", &[pattern])
+        && let Value::SingleQuotedString(theirs) = &escape.value
+        && let Some(escaped) = match theirs.parse::<char>() {
+            _ if theirs.is_empty() => fill(r"replace($1, '\', '\\')", &[pattern]),
+            Ok(theirs) => crate::shorthand::text_of(pattern)
+                .and_then(|it| with_backslashes(&it, theirs))
+                .map(|it| Expr::value(Value::SingleQuotedString(it))),
+            Err(_) => None,
+        }
     {
         (**pattern, escape.value) = (escaped, Value::SingleQuotedString(r"\".into()));
     }
+}
+
+/// The same pattern with a backslash as its escape. `None` if it ends in its own.
+fn with_backslashes(pattern: &str, escape: char) -> Option<String> {
+    let (mut ours, mut letters) = (String::new(), pattern.chars());
+    while let Some(next) = letters.next() {
+        match next {
+            _ if next == escape => ours.extend(['\\', letters.next()?]),
+            '\\' => ours += r"\\",
+            _ => ours.push(next),
+        }
+    }
+    Some(ours)
 }
 
 fn among(value: &Expr, values: &Expr, negated: bool) -> Option<Expr> {

@@ -33,6 +33,12 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
             SchemaError::FieldNotFound { field, valid_fields } => unknown_column(field, valid_fields),
             other => Error::user("bad_sql", other),
         },
+        DataFusionError::Plan(what) if let Some(column) = ungrouped_column(what) => Error::user(
+            "bad_sql",
+            format!(
+                "{column} must appear in the GROUP BY, or be inside an aggregate such as MIN or ANY_VALUE"
+            ),
+        ),
         DataFusionError::Plan(what) => Error::user("bad_sql", what),
         _ => Error::from(error),
     };
@@ -44,6 +50,12 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
         ours.message = point(&ours.message, sql, start.line as usize, start.column as usize);
     }
     ours
+}
+
+/// The rest of DataFusion's message lists the aggregates as they have been rewritten.
+fn ungrouped_column(message: &str) -> Option<&str> {
+    let (_, rest) = message.split_once("While expanding wildcard, column \"")?;
+    Some(rest.split_once("\" must appear in the GROUP BY")?.0)
 }
 
 fn unknown_column(wanted: &Column, known: &[Column]) -> Error {

@@ -5,6 +5,7 @@
 
 use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{QUERY_HISTORY, Table};
+use ballpark_error::Error;
 use ballpark_storage::{LOCAL_TIME, LogicalType};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, TableReference};
@@ -21,10 +22,18 @@ const STATED: &str = "ballpark.timestamptz";
 pub const AT_UTC: &str = "at UTC";
 /// That of a time which is in UTC whatever the session's zone.
 pub const IN_UTC: &str = "in UTC";
+/// That of a time which is refused, as [`no_instant`], unless it is one.
+pub const AN_INSTANT: &str = "an instant";
 /// That of the seconds between the starts of two periods, from which `date_diff` counts their boundaries.
 pub const BOUNDARIES: &str = "boundaries";
 /// These give an instant, whatever they are given.
 const SOURCES: [&str; 3] = ["now", "to_timestamp", "instant_in_zone"];
+
+pub fn no_instant() -> Error {
+    let message =
+        "timestamps are in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'";
+    Error::user("unsupported", message)
+}
 
 /// What a timestamp stands for. One that is computed from several is of the greatest of their kinds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,6 +8,7 @@
 //! Nothing here reads a row, talks to a node, or decides how a query is sampled.
 
 mod ahead;
+mod bare_calls;
 pub mod barrier;
 mod bulk;
 pub mod capitals;

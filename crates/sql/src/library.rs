@@ -26,7 +26,7 @@ use super::scopes::{ColumnsFirst, Doubts};
 use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
-use super::{Reference, capitals};
+use super::{Reference, bare_calls, capitals};
 use crate::dialect::{
     self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Lossless, Mended, Spelling, TimeInZone,
 };
@@ -66,7 +66,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     options.sql_parser.enable_subquery_sort_elimination = false;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> =
-        vec![Arc::new(ColumnsFirst), Arc::new(Dialect), Arc::new(Json::Extract)];
+        vec![Arc::new(ColumnsFirst), Arc::new(dialect::Operands), Arc::new(Dialect), Arc::new(Json::Extract)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| is_offered(function.name()));
@@ -149,6 +149,18 @@ impl<'a> Names<'a> {
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
+        let Some(snapshot) = self.snapshot.filter(|_| bare_calls::are_in(&statement)) else {
+            return self.plan_in_either_case(statement);
+        };
+        match self.plan_in_either_case(statement.clone()) {
+            Err(error) if bare_calls::write_out(&mut statement, &error, snapshot) => {
+                Self::within(self.snapshot, self.views.clone()).plan(statement)
+            }
+            planned => planned,
+        }
+    }
+
+    fn plan_in_either_case(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         let Some(lowered) = capitals::lowered(&mut statement) else { return self.plan_as_it_is(statement) };
         let again = || Self::within(self.snapshot, self.views.clone()).plan_as_it_is(lowered);
         self.plan_as_it_is(statement).or_else(|error| again().map_err(|_| error))

@@ -3,8 +3,8 @@
 //! A parameter is bound in parentheses, with a cast if it has a type, and SQLAlchemy adds a cast of its own to each text.
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, LimitClause, NamedWindowExpr, Query,
-    SetExpr, Value, WindowFrameBound, WindowSpec, WindowType,
+    CastKind, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, LimitClause, NamedWindowExpr,
+    Query, SetExpr, Value, WindowFrameBound, WindowSpec, WindowType,
 };
 
 /// What follows IN, for a list that is empty.
@@ -15,6 +15,8 @@ pub fn in_expr(expr: &mut Expr) {
     match expr {
         Expr::Interval(it) if it.leading_field.is_some() => as_count(&mut it.value),
         Expr::AtTimeZone { time_zone, .. } => as_text(time_zone),
+        Expr::Like { pattern, escape_char: Some(_), .. }
+        | Expr::ILike { pattern, escape_char: Some(_), .. } => as_text(pattern),
         // As a subquery it could only filter rows.
         Expr::InSubquery { expr: sought, subquery, negated } if has_no_items(subquery) => {
             *expr = Expr::InList { expr: sought.clone(), list: Vec::new(), negated: *negated }
@@ -69,7 +71,11 @@ fn constant(expr: &Expr, is_idle: fn(&DataType) -> bool) -> Option<&Value> {
     match expr {
         Expr::Value(it) => Some(&it.value),
         Expr::Nested(inner) => constant(inner, is_idle),
-        Expr::Cast { expr, data_type, .. } if is_idle(data_type) => constant(expr, is_idle),
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. }
+            if is_idle(data_type) =>
+        {
+            constant(expr, is_idle)
+        }
         _ => None,
     }
 }

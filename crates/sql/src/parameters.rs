@@ -1,23 +1,27 @@
 //! The types that a statement's parameters take from their places, for drivers that encode a value by its parameter's type.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::Snapshot;
 use ballpark_error::Result;
+use ballpark_storage::LogicalType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, FromTable, SetExpr, UpdateTableFromKind, Value};
 use itertools::{Either, Itertools};
 
+use crate::dialect::{OF_DOUBLES, operand_groups, type_of};
 use crate::times::{has_zone, unnested};
 use crate::visit::visit_expressions;
-use crate::{TimeKind, instants, parse, query, quoted};
+use crate::{Reference, TimeKind, instants, parse, query, quoted};
 
 pub struct ParameterType {
     pub data_type: DataType,
+    pub logical: Option<LogicalType>,
     /// Whether a cast or a LIMIT demands that type. Otherwise it is only a neighbour's, and another might do as well.
     pub is_demanded: bool,
     /// Of a timestamp that is not demanded: that of its neighbours, if all its places agree.
@@ -50,8 +54,14 @@ pub fn parameter_types(sql: &str, snapshot: &Snapshot) -> Result<HashMap<String,
                 plan(&format!("SELECT CAST(NULL AS {to})")).map(|it| it.schema().field(0).data_type().clone())
             }
         };
-        let demanded =
-            || Some(ParameterType { data_type: data_type.clone()?, is_demanded: true, time_kind: None });
+        let demanded = || {
+            Some(ParameterType {
+                data_type: data_type.clone()?,
+                logical: None,
+                is_demanded: true,
+                time_kind: None,
+            })
+        };
         types.extend(names.into_iter().filter_map(|name| Some((name, demanded()?))));
     }
     if let Some(plan) = as_query(&statement, sql, plan).as_deref().and_then(plan) {
@@ -63,33 +73,52 @@ pub fn parameter_types(sql: &str, snapshot: &Snapshot) -> Result<HashMap<String,
     Ok(types)
 }
 
+/// The functions that take whole numbers, each with the place of one.
+const COUNTS: [(&str, usize); 13] = [
+    ("lag", 1),
+    ("lead", 1),
+    ("left", 1),
+    ("lpad", 1),
+    ("ntile", 0),
+    ("repeat", 1),
+    ("right", 1),
+    ("round", 1),
+    ("rpad", 1),
+    ("split_part", 2),
+    ("substr", 1),
+    ("substr", 2),
+    ("trunc", 1),
+];
+
 /// DataFusion has given most parameters the type of what they are compared or combined with. The first place counts.
 fn add_inferred(plan: &LogicalPlan, types: &mut HashMap<String, ParameterType>) -> Result<()> {
-    // What is added to a time, or multiplies a span, has another type than that.
-    let mut computed_with = HashSet::new();
     plan.apply_with_subqueries(|node| {
-        let mut note = |expr: &Expr| {
-            if let Expr::BinaryExpr(it) = expr
-                && it.op.is_numerical_operators()
-            {
-                for operand in [&*it.left, &it.right] {
-                    if let Expr::Placeholder(parameter) = operand {
-                        computed_with.insert(parameter.id.clone());
-                    }
-                }
-            }
-            if let Expr::Placeholder(parameter) = expr {
+        let columns = merge_schema(&node.inputs());
+        let mut add = |value: &Expr, data_type: DataType, logical: Option<LogicalType>| {
+            if let (Expr::Placeholder(parameter), false) = (value, data_type.is_null()) {
                 let is_demanded = matches!(node, LogicalPlan::Limit(_));
-                let count = is_demanded.then_some(DataType::Int64);
-                let inferred = parameter.field.as_ref().map(|it| it.data_type().clone());
-                let inferred =
-                    inferred.filter(|it| it.is_numeric() || !computed_with.contains(&parameter.id));
-                if let Some(data_type) = count.or(inferred).filter(|it| !it.is_null()) {
-                    types.entry(parameter.id.clone()).or_insert(ParameterType {
-                        data_type,
-                        is_demanded,
-                        time_kind: None,
-                    });
+                let found = ParameterType { data_type, logical, is_demanded, time_kind: None };
+                types.entry(parameter.id.clone()).or_insert(found);
+            }
+        };
+        let mut note = |expr: &Expr| {
+            if let Expr::Placeholder(_) = expr {
+                let is_count = matches!(node, LogicalPlan::Limit(_));
+                add(expr, if is_count { DataType::Int64 } else { type_of(expr, &columns) }, None);
+            }
+            let operands = instants::operands_of(expr);
+            if !operands.iter().any(|it| matches!(it, Expr::Placeholder(_))) {
+                return Ok(TreeNodeRecursion::Continue);
+            }
+            for (at, operand) in operands.into_iter().enumerate() {
+                add(operand, of_argument(expr, at), None);
+            }
+            for values in <[_; 2]>::from(operand_groups(&mut expr.clone())) {
+                let typed = values.iter().filter(|it| !matches!(it, Expr::Placeholder(_)));
+                if let Some(neighbour) = typed.min_by_key(|it| it.as_literal().is_some()) {
+                    let logical = neighbour.try_as_col().and_then(|it| logical_type(node, &it.name));
+                    let data_type = type_of(neighbour, &columns);
+                    values.iter().for_each(|value| add(value, data_type.clone(), logical));
                 }
             }
             Ok(TreeNodeRecursion::Continue)
@@ -97,6 +126,34 @@ fn add_inferred(plan: &LogicalPlan, types: &mut HashMap<String, ParameterType>) 
         node.apply_expressions(|expr| expr.apply(&mut note))
     })?;
     Ok(())
+}
+
+/// NULL unless the function takes a number there.
+fn of_argument(call: &Expr, at: usize) -> DataType {
+    let name = match call {
+        Expr::ScalarFunction(call) => call.name(),
+        Expr::WindowFunction(call) => call.fun.name(),
+        _ => "",
+    };
+    match (name, at) {
+        place if COUNTS.contains(&place) => DataType::Int64,
+        _ if OF_DOUBLES.contains(&name) => DataType::Float64,
+        _ => DataType::Null,
+    }
+}
+
+/// That of the columns of this name in the tables that a node reads, if they agree.
+fn logical_type(node: &LogicalPlan, column: &str) -> Option<LogicalType> {
+    let mut found = Vec::new();
+    _ = node.apply(|below| {
+        if let LogicalPlan::TableScan(scan) = below
+            && let Some(Reference { table, .. }) = Reference::of(scan)
+        {
+            found.extend(table.schema.field_with_name(column).map(LogicalType::of));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found.into_iter().all_equal_value().ok()?
 }
 
 fn add_time_kinds(plan: &LogicalPlan, types: &mut HashMap<String, ParameterType>) -> Result<()> {

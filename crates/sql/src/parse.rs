@@ -129,7 +129,7 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if continues_a_text(&tokens) {
         return Err(ParserError::ParserError("a text goes on in the next line; join the two with ||".into()));
     }
-    let tokens = enclose_keys(part_isnull(tokens)).into_iter().flat_map(part_sign).collect();
+    let tokens = enclose_keys(part_isnull(trim_spaces(tokens))).into_iter().flat_map(part_sign).collect();
     Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
 }
 
@@ -202,6 +202,17 @@ fn enclose_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         added.remove(&at).map(|it| TokenWithSpan::new(it, token.span)).into_iter().chain([token])
     };
     tokens.into_iter().enumerate().flat_map(with_added).collect()
+}
+
+/// The parser wants to be told what `TRIM(LEADING FROM x)` takes off.
+fn trim_spaces(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let gaps = words(&tokens).tuple_windows().filter(|((_, call), _, (_, side), (_, from))| {
+        is(call, "trim") && ["leading", "trailing", "both"].iter().any(|it| is(side, it)) && is(from, "from")
+    });
+    for at in gaps.map(|(.., (at, _))| at).collect_vec().into_iter().rev() {
+        tokens.insert(at, TokenWithSpan::new(Token::SingleQuotedString(" ".into()), tokens[at].span));
+    }
+    tokens
 }
 
 /// The parser takes the `ISNULL` of `x ISNULL` for an alias.

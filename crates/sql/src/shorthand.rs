@@ -100,7 +100,11 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
     } else if ["strftime", "to_char", "date_format"].contains(&name.as_str())
         && let Some([time, pattern]) = arguments(call).as_deref()
     {
+        // PostgreSQL pads these names to the length of the longest. JDBC writes `{fn dayname}` and `{fn monthname}` so.
+        let is_padded = name == "to_char" && text_of(pattern).is_some_and(|it| it == "Day" || it == "Month");
+        let template = if is_padded { "rpad(to_char($1, $2), 9, ' ')" } else { "to_char($1, $2)" };
         let pattern = match text_of(pattern) {
+            Some(pattern) if is_padded => translated(&format!("FM{pattern}"))?,
             Some(pattern) if name == "to_char" && is_postgresqls(&pattern) => translated(&pattern)?,
             Some(pattern) => in_chrono(&pattern)?,
             None => {
@@ -111,8 +115,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
             }
         };
         let pattern = Expr::value(Value::SingleQuotedString(pattern).with_empty_span());
-        *expr =
-            fill("to_char($1, $2)", &[time, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
+        *expr = fill(template, &[time, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
     } else if let Some(spelled) = arguments(call).and_then(|args| fill(&template(&name, &args)?, &args)) {
         *expr = spelled;
     }

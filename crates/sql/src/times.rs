@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
-use super::instants::{AT_UTC, IN_UTC};
+use super::instants::{AN_INSTANT, AT_UTC, IN_UTC, no_instant};
 use super::shorthand::{fill, label, text_of};
 use crate::dialect::check_interval;
 
@@ -21,10 +21,10 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
                 label(timestamp, AT_UTC.into());
                 fill("CAST($1 AS TIMESTAMP)", &[timestamp])
             }
+            Expr::AtTimeZone { .. } => return Err(no_instant()),
             _ => {
-                return refuse(
-                    "timestamps are in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'",
-                );
+                label(timestamp, AN_INSTANT.into());
+                in_zone(timestamp, time_zone)
             }
         },
         Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })
@@ -44,6 +44,11 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         // DataFusion would put the sign before the text, where it turns only the first part.
         Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
             fill("-($1)", &[span])
+        }
+        Expr::Interval(Interval { value, leading_field: Some(unit), last_field: None, .. })
+            if matches!(**value, Expr::Nested(_)) =>
+        {
+            fill(&format!("((INTERVAL '1' {unit}) * $1)"), &[value])
         }
         Expr::Interval(Interval { value, leading_field, .. }) => {
             let Expr::Value(value) = &mut **value else { return Ok(()) };

@@ -198,6 +198,10 @@ impl Viewer for Caller {
         spellings.filter(|grantee| self.is(grantee)).collect()
     }
 
+    fn name(&self) -> &str {
+        &self.name
+    }
+
     fn clock(&self) -> Clock {
         self.clock.clone()
     }

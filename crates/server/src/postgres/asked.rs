@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_sql::{ParameterType, TimeKind};
+use ballpark_storage::LogicalType;
 use pgwire::api::Type;
 
 use super::values::{literal, pg_type, read_numeric};
@@ -10,7 +11,7 @@ use super::values::{literal, pg_type, read_numeric};
 pub struct Asked {
     pub oid: u32,
     /// That of the parameter's place. A driver that is asked for an integer cuts 1.5 down to one, so it is asked for a numeric.
-    own: u32,
+    pub own: u32,
 }
 
 impl Asked {
@@ -22,7 +23,9 @@ impl Asked {
             _ if sees_instants && inferred.is_beside_timestamp() => {
                 type_for_offset(inferred).unwrap_or(Type::TEXT)
             }
-            DataType::Interval(_) => Type::INTERVAL,
+            _ if inferred.logical == Some(LogicalType::Uuid) => Type::UUID,
+            _ if inferred.logical == Some(LogicalType::Time) => Type::TIME,
+            DataType::Time64(_) => Type::TIME,
             other => pg_type(other).0,
         };
         let may_have_fraction = inferred.data_type.is_integer() && !inferred.is_demanded;

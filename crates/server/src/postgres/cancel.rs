@@ -3,23 +3,25 @@
 use ballpark_cluster::{Cancellation, Interruptible};
 use ballpark_error::{Error, Result};
 use futures::FutureExt;
+use futures::future::select_all;
 use tokio_util::sync::CancellationToken;
 
+/// It may come by the protocol, or from another connection's SQL.
 #[derive(Clone)]
-pub struct Cancel(CancellationToken);
+pub struct Cancel([CancellationToken; 2]);
 
 impl Cancel {
     /// Those that came before are forgotten.
-    pub fn watch(connection: &Interruptible) -> Self {
-        Self(connection.begin_exchange())
+    pub fn watch(connection: &[Interruptible; 2]) -> Self {
+        Self(connection.each_ref().map(Interruptible::begin_exchange))
     }
 
     pub fn never() -> Self {
-        Self(CancellationToken::new())
+        Self(Default::default())
     }
 
     pub fn check(&self) -> Result<()> {
-        if self.0.is_cancelled() { Err(cancelled()) } else { Ok(()) }
+        if self.0.iter().any(CancellationToken::is_cancelled) { Err(cancelled()) } else { Ok(()) }
     }
 
     /// The work does not begin if the cancel has come already.
@@ -37,7 +39,7 @@ impl Cancel {
         tokio::select! {
             biased;
             done = work => done,
-            true = self.0.cancelled().map(|()| statement.cancel()) => Err(cancelled()),
+            true = select_all(self.0.iter().map(|it| it.cancelled().boxed())).map(|_| statement.cancel()) => Err(cancelled()),
         }
     }
 }

@@ -34,6 +34,12 @@ pub enum Command {
     /// A prepared statement's name, or `all`.
     Deallocate(String),
     Discard,
+    BackendPid,
+    /// A call of this function, to stop the statement of the connection with that number.
+    StopBackend {
+        function: String,
+        pid: i32,
+    },
     Copy,
     Catalog,
     Planned,
@@ -100,6 +106,16 @@ impl Command {
             ["deallocate", name] | ["deallocate", "prepare", name] => Self::Deallocate(name.to_string()),
             ["release" | "reset" | "deallocate", ..] => return None,
             ["discard", "all"] => Self::Discard,
+            ["select", "pg_backend_pid", "(", ")"] => Self::BackendPid,
+            ["select", function @ ("pg_cancel_backend" | "pg_terminate_backend"), "(", rest @ ..]
+                if let [pid, ")"]
+                | ["(", pid, ")", ")"]
+                | ["(", "cast", "(", pid, "as", _, ")", ")", ")"]
+                | ["pid", ")", "from", "pg_stat_activity", "where", "pid", "=", pid] = rest
+                    && let Ok(pid) = pid.parse() =>
+            {
+                Self::StopBackend { function: function.to_string(), pid }
+            }
             ["copy", ..] => Self::Copy,
             _ if pg_catalog::is_asked_by(sql) => Self::Catalog,
             _ => Self::Planned,

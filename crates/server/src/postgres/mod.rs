@@ -5,6 +5,7 @@
 //! messages and prepared statements of any size and number.
 
 mod asked;
+mod backend;
 mod cancel;
 mod command;
 mod copy;
@@ -45,7 +46,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::door::{Held, Unfetched, Visitor};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
-use crate::listen::GREETING;
+use crate::listen::{DEAF, GREETING};
 use crate::text;
 use crate::weight::weighing;
 use cancel::Cancel;
@@ -65,6 +66,8 @@ const TIME_TO_COMMIT: Duration = Duration::from_secs(1);
 const TIME_TO_FETCH: Duration = Duration::from_secs(10);
 /// How long a change waits to see what comes after it.
 const TIME_TO_SYNC: Duration = Duration::from_secs(10);
+/// How long a client may take no rows, while its machine answers.
+const TIME_TO_READ: Duration = Duration::from_secs(1800);
 /// Of the values in a statement that is kept with its description.
 const MAX_KEPT_VALUE_BYTES: usize = 16 << 10;
 
@@ -87,11 +90,13 @@ impl Postgres {
         let greeting =
             timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
         let Some(Greeted { wire, token, key, settings }) = greeting.await?? else { return Ok(()) };
-        let cancels = self.gateway.coordinator.interruptible(key);
+        let by_token = backend::new_key(&token);
+        let pid = by_token.connection;
+        let cancels = [key, by_token].map(|key| self.gateway.coordinator.interruptible(key));
         let mut conversation = Conversation {
             wire,
             told_zone: settings.time_zone().into(),
-            session: Session::new(self.gateway.clone(), earshot, token, settings),
+            session: Session::new(self.gateway.clone(), earshot.clone(), token, pid, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
@@ -100,10 +105,22 @@ impl Postgres {
             held: visitor.hold(),
             unfetched: visitor.hold_rows(),
         };
-        let ended = conversation.hold(visitor).await;
+        let ended = tokio::select! {
+            ended = conversation.hold(visitor) => ended,
+            Err(error) = wait_for_slow_reads(&earshot, visitor) => Err(error),
+        };
         _ = conversation.session.roll_back();
         ended
     }
+}
+
+/// Drivers read a row only when their program asks for it, and a kernel makes room again only once much of its buffer is free. So
+/// for minutes a slow reader looks like none. A machine that is silent, or a client that must leave, gets no such patience.
+async fn wait_for_slow_reads(earshot: &Earshot, visitor: &Visitor) -> io::Result<()> {
+    while timeout(DEAF / 6, visitor.asked_to_leave()).await.is_err() {
+        earshot.0.set_tcp_user_timeout(Some(if earshot.has_client() { TIME_TO_READ } else { DEAF }))?;
+    }
+    earshot.0.set_tcp_user_timeout(Some(DEAF))
 }
 
 struct Conversation {
@@ -111,7 +128,7 @@ struct Conversation {
     session: Session,
     /// The time zone that the client was last told of. Drivers show binary instants in it.
     told_zone: String,
-    cancels: Interruptible,
+    cancels: [Interruptible; 2],
     cancel: Cancel,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
@@ -144,20 +161,32 @@ impl Prepared {
             true => text::with_lists_after_in(&self.sql),
             false => (self.sql.clone(), Default::default()),
         };
-        let values = (1..).zip(values.zip(types));
-        let literals = values.map(|(number, ((value, is_binary), &oid))| match lists.get(&number) {
-            Some(cast) => lists::items(value, oid, is_binary, cast.as_deref()),
-            None if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
-            // A text keeps no type, since a cast to the one that was asked for could round it.
-            None if oid == 0
-                && is_binary
-                && let Some((asked, value)) = self.asked_types.get(number - 1).zip(value) =>
-            {
-                asked.literal(value)
-            }
-            None => values::literal(value, oid, is_binary),
-        });
-        text::bind(&sql, &literals.collect::<Result<Vec<_>>>()?)
+        let values = Vec::from_iter(values.zip(types));
+        let literal = |number: usize| {
+            let list = lists.get(&number);
+            let &((value, is_binary), &oid) =
+                values.get(list.map_or(number, |it| it.parameter).checked_sub(1)?)?;
+            Some(match list {
+                Some(list) => lists::items(value, oid, is_binary, list.cast.as_deref()),
+                None if has_lists && lists::is_array(oid) => Err(lists::misplaced()),
+                // A text keeps no type, since a cast to the one that was asked for could round it.
+                None if oid == 0
+                    && is_binary
+                    && let Some((asked, value)) = self.asked_types.get(number - 1).zip(value) =>
+                {
+                    asked.literal(value)
+                }
+                None => values::literal(value, oid, is_binary),
+            })
+        };
+        text::bind(&sql, &(1..).map_while(literal).collect::<Result<Vec<_>>>()?)
+    }
+
+    /// The statement with NULLs of the types that their places give them.
+    fn with_typed_nulls(&self) -> Result<String> {
+        let both = self.parameter_types.iter().zip(&self.asked_types);
+        let types = Vec::from_iter(both.map(|(&stated, asked)| if stated == 0 { asked.own } else { stated }));
+        self.bound(std::iter::repeat((None, false)), &types)
     }
 }
 
@@ -167,15 +196,15 @@ type Described = Arc<Mutex<Option<Told>>>;
 #[derive(Clone)]
 struct Told {
     columns: SchemaRef,
-    /// The statement with the values that it had then, if the columns may be named after those.
+    /// The statement with the values that it had then, if it has parameters.
     sql: Option<Arc<str>>,
 }
 
 impl Told {
-    /// A column with no name of its own is called by its text, which has the value of each parameter in parentheses.
+    /// A column with no name of its own is called by its text, which has the value of each parameter in it. The type of a
+    /// number may follow those values too.
     fn new(columns: SchemaRef, sql: &str, value_bytes: Option<usize>) -> Self {
-        let may_vary = columns.fields().iter().any(|field| field.name().contains('('))
-            && value_bytes.is_some_and(|bytes| bytes <= MAX_KEPT_VALUE_BYTES);
+        let may_vary = value_bytes.is_some_and(|bytes| bytes <= MAX_KEPT_VALUE_BYTES);
         Self { sql: may_vary.then(|| sql.into()), columns }
     }
 }
@@ -420,8 +449,11 @@ impl Conversation {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<Out> {
+        let types = self.asked_types(name).await?;
         let prepared = find(&mut self.statements, name)?;
-        let mut sql = prepared.bound(std::iter::repeat((None, false)), &prepared.parameter_types)?;
+        // The latter is described only if the former has no plan.
+        let mut sql = prepared.with_typed_nulls()?;
+        let mut other = prepared.bound(std::iter::repeat((None, false)), &prepared.parameter_types)?;
         // A format or a decimal decides a column's type. JDBC sends its values right behind this, and those stand in best.
         if let Ok(Some(In::Bind(next))) = timeout(TIME_TO_SYNC, self.wire.peek()).await
             && next.statement_name.as_deref().unwrap_or_default() == name
@@ -429,10 +461,13 @@ impl Conversation {
             let typed = next.parameters.iter().zip(&prepared.parameter_types);
             let typed = typed.map(|(value, &oid)| value.as_deref().filter(|_| oid != 0));
             let formats = (0..).map(|at| values::is_binary(&next.parameter_format_codes, at));
-            sql = prepared.bound(typed.zip(formats), &prepared.parameter_types)?;
+            other =
+                std::mem::replace(&mut sql, prepared.bound(typed.zip(formats), &prepared.parameter_types)?);
+        }
+        if other != sql && !self.cancel.or(self.session.has_plan(&sql)).await? {
+            sql = other;
         }
         let described = self.describe(&sql).await?;
-        let types = self.asked_types(name).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
         let prepared = find(&mut self.statements, name)?;
         *prepared.described.lock() =
@@ -514,9 +549,7 @@ impl Conversation {
         if let Some(rows) = &mut reply.rows {
             let told =
                 described.lock().get_or_insert_with(|| Told::new(rows.schema(), &sql, value_bytes)).clone();
-            if !self.reads_as(&told, &rows.schema()).await {
-                return Err(Error::user(wire::STALE_STATEMENT, "cached plan must not change result type"));
-            }
+            *rows = self.as_told(&told, rows).await?;
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
             let count = rows.num_rows().min(wanted);
             let rest = after(rows, count);
@@ -532,21 +565,24 @@ impl Conversation {
         Ok(outcome)
     }
 
-    /// Whether a client that was told of some columns would read these rightly. Names may differ for the values of
-    /// parameters alone, which is so if the values that it had then still give the names that it was told.
-    async fn reads_as(&mut self, told: &Told, actual: &Schema) -> bool {
-        let names =
-            |columns: &Schema| columns.fields().iter().map(|it| it.name().clone()).collect::<Vec<_>>();
-        let types = |columns: &Schema| {
-            columns.fields().iter().map(|it| values::pg_type(it.data_type()).0).collect::<Vec<_>>()
+    /// The rows for a client that was told of some columns. Their names and the types of their numbers may differ for the values
+    /// of parameters alone, which is so if the values that it had then still give what it was told.
+    async fn as_told(&mut self, told: &Told, rows: &RecordBatch) -> Result<RecordBatch> {
+        let outline = |columns: &Schema| {
+            Vec::from_iter(columns.fields().iter().map(|it| (it.name().clone(), values::column_type(it).0)))
         };
-        let is_as_told = |columns: &Schema| names(columns) == names(&told.columns);
-        types(actual) == types(&told.columns)
-            && match &told.sql {
-                _ if is_as_told(actual) => true,
-                Some(sql) => matches!(self.session.describe(sql).await, Ok(Some(now)) if is_as_told(&now)),
-                None => false,
+        let is_as_told = |columns: &Schema| outline(columns) == outline(&told.columns);
+        let stale = |advice| {
+            Error::user(wire::STALE_STATEMENT, format!("cached plan must not change result type{advice}"))
+        };
+        match &told.sql {
+            _ if is_as_told(rows.schema_ref()) => Ok(rows.clone()),
+            Some(sql) if matches!(self.session.describe(sql).await, Ok(Some(now)) if is_as_told(&now)) => {
+                values::in_types(rows, &told.columns)
+                    .ok_or_else(|| stale("; cast the parameters that are computed with"))
             }
+            _ => Err(stale("")),
+        }
     }
 
     async fn run(&mut self, sql: &str, next: Next) -> Result<Reply> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{Array, ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Clock, Setting};
 use ballpark_cluster::{Caller, Cancellation, Unread};
@@ -16,7 +16,7 @@ use super::command::Command;
 use super::cursor::Cursor;
 use super::settings::{Assignment, Isolation, Modes, Settings, Shown};
 use super::transaction::{Next, Transaction, only_reads};
-use super::{copy, pg_catalog, values};
+use super::{backend, copy, pg_catalog, values};
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
 use crate::precision::{Precision, unknown_setting};
@@ -28,6 +28,8 @@ pub struct Session {
     earshot: Earshot,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
+    /// What `pg_backend_pid()` gives.
+    pid: i32,
     settings: Settings,
     /// What an admin had set for its user when the connection began.
     usual: Precision,
@@ -62,9 +64,18 @@ impl Reply {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, settings: Settings) -> Self {
+    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, pid: i32, settings: Settings) -> Self {
         let usual = gateway.authenticate(&token).map(|caller| gateway.precision(&caller)).unwrap_or_default();
-        Self { gateway, earshot, token, settings, usual, transaction: Transaction::default(), changer: None }
+        Self {
+            gateway,
+            earshot,
+            token,
+            pid,
+            settings,
+            usual,
+            transaction: Transaction::default(),
+            changer: None,
+        }
     }
 
     pub fn in_transaction(&self) -> bool {
@@ -181,6 +192,10 @@ impl Session {
         let caller = self.caller(Next::More)?;
         let schema = match Command::of(sql)? {
             Command::Show(column) | Command::SetConfig { column, .. } => one_text(&column, "")?.schema(),
+            Command::BackendPid => self.backend_pid()?.schema(),
+            Command::StopBackend { function, .. } => {
+                one_column(&function, BooleanArray::from(vec![true]))?.schema()
+            }
             Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
             Command::Planned if !sql.is_empty() => {
                 let schema = self.gateway.describe(sql, self.precision()?, &caller).await?;
@@ -189,6 +204,16 @@ impl Session {
             _ => return Ok(None),
         };
         Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
+    }
+
+    /// Unlike a description, this puts no failure in the history.
+    pub async fn has_plan(&self, sql: &str) -> Result<bool> {
+        Ok(!matches!(Command::of(sql), Ok(Command::Planned))
+            || self.gateway.coordinator.plan(sql, &self.caller(Next::More)?).await.is_ok())
+    }
+
+    fn backend_pid(&self) -> Result<RecordBatch> {
+        one_column("pg_backend_pid", Int32Array::from(vec![self.pid]))
     }
 
     pub async fn run(&mut self, sql: &str, next: Next, cancellation: &Cancellation) -> Result<Reply> {
@@ -252,6 +277,11 @@ impl Session {
                 self.settings_to_change().reset_all();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
             }
+            Command::BackendPid => Reply::rows(self.backend_pid()?),
+            Command::StopBackend { function, pid } => {
+                self.gateway.coordinator.interrupt(backend::key_of(pid, &self.token)?).await;
+                Reply::rows(one_column(&function, BooleanArray::from(vec![true]))?)
+            }
             Command::Copy => {
                 let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);
                 let (query, format) = copy::parse(sql).inspect_err(refused)?;
@@ -296,9 +326,10 @@ impl Session {
 
     /// A client outside UTC would misread any instant that came without a zone. Others get one where they ask for it.
     fn for_client(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        values::with_zones(
+        values::for_client(
             rows,
             if self.sees_instants() { TimeKind::Instant } else { TimeKind::StatedInstant },
+            self.settings.is_jdbc,
         )
     }
 
@@ -369,7 +400,10 @@ impl Session {
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
-        let relations = self.gateway.relations(caller).await?;
+        let mut relations = self.gateway.relations(caller).await?;
+        for relation in &mut relations {
+            relation.schema = self.for_client(&RecordBatch::new_empty(relation.schema.clone()))?.schema();
+        }
         pg_catalog::answer(sql, relations, self.shown(caller), &self.gateway.coordinator, caller).await
     }
 
@@ -405,7 +439,11 @@ impl Session {
 }
 
 fn one_text(column: &str, value: &str) -> Result<RecordBatch> {
-    Ok(RecordBatch::try_from_iter([(column, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
+    one_column(column, StringArray::from(vec![value]))
+}
+
+fn one_column(name: &str, values: impl Array + 'static) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_from_iter([(name, Arc::new(values) as ArrayRef)])?)
 }
 
 /// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.

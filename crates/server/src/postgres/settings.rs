@@ -132,6 +132,7 @@ pub struct Settings {
     local: BTreeMap<String, Option<String>>,
     /// Whether the client takes a timestamp with no zone for a time outside UTC, as JDBC does on such a machine.
     has_local_client: bool,
+    pub is_jdbc: bool,
 }
 
 impl Settings {
@@ -154,7 +155,7 @@ impl Settings {
         };
         let others = parameters.iter().filter(|(name, _)| is_setting(name));
         let has_local_client = is_jdbc && parameters.get("TimeZone").is_some_and(|zone| !is_utc(zone));
-        let mut settings = Self { has_local_client, ..Self::default() };
+        let mut settings = Self { has_local_client, is_jdbc, ..Self::default() };
         for (name, value) in options.chain(others.map(|(name, value)| (name.clone(), value.as_str()))) {
             // No transaction has begun, so its mode can only be meant as the default.
             let name = name.to_lowercase();

@@ -2,14 +2,18 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
+use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use arrow::datatypes::{
-    DataType, Date32Type, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, DurationMicrosecondType, Field, FieldRef, Float64Type, Int64Type,
+    IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit, TimestampMicrosecondType,
     TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
 use ballpark_error::{Error, Result};
 use ballpark_sql::TimeKind;
+use ballpark_sql::dialect::DAY;
+use ballpark_storage::LogicalType;
 use ballpark_timezone::Zone;
 use bytes::{Buf, BufMut, BytesMut};
 use chrono::Datelike;
@@ -37,6 +41,7 @@ pub fn pg_type(kind: &DataType) -> (Type, i32) {
         DataType::Date32 => Type::DATE,
         DataType::Timestamp(_, None) => Type::TIMESTAMP,
         DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
+        DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
         DataType::Decimal128(digits, scale @ 0..) => {
             return (Type::NUMERIC, (i32::from(*digits) << 16 | i32::from(*scale)) + 4);
         }
@@ -45,8 +50,37 @@ pub fn pg_type(kind: &DataType) -> (Type, i32) {
     (plain, -1)
 }
 
-/// The same rows, with a zone on the timestamps that are instants of this kind or a greater one, and with no marks.
-pub fn with_zones(rows: &RecordBatch, least: TimeKind) -> Result<RecordBatch> {
+/// As [`pg_type`], of a column that is ready [`for_client`].
+pub fn column_type(column: &Field) -> (Type, i32) {
+    match LogicalType::marked(column) {
+        Some(LogicalType::Time) => (Type::TIME, -1),
+        Some(LogicalType::Uuid) => (Type::UUID, -1),
+        _ => pg_type(column.data_type()),
+    }
+}
+
+/// The same rows under other types of numbers, unless that would change a value.
+pub fn in_types(rows: &RecordBatch, wanted: &Schema) -> Option<RecordBatch> {
+    let column = |((field, values), wanted): ((&FieldRef, &ArrayRef), &FieldRef)| {
+        let (from, to) = (values.data_type(), wanted.data_type());
+        if column_type(field).0 == column_type(wanted).0 {
+            return Some((field.clone(), values.clone()));
+        }
+        let values =
+            ballpark_cluster::checked(values).ok().filter(|_| from.is_numeric() && to.is_numeric())?;
+        let converted = cast(&values, to).ok()?;
+        (*cast(&converted, from).ok()? == *values).then(|| (wanted.clone(), converted))
+    };
+    let columns = rows.schema_ref().fields().iter().zip(rows.columns()).zip(wanted.fields()).map(column);
+    let (fields, columns): (Vec<_>, Vec<_>) = columns.collect::<Option<_>>()?;
+    RecordBatch::try_new(Schema::new(fields).into(), columns)
+        .ok()
+        .filter(|_| rows.num_columns() == wanted.fields().len())
+}
+
+/// The same rows, with a zone on the timestamps that are instants of this kind or a greater one. Times of day and UUIDs are texts, and
+/// keep their marks only for a client that `needs_types` to read them as anything else, as JDBC does.
+pub fn for_client(rows: &RecordBatch, least: TimeKind, needs_types: bool) -> Result<RecordBatch> {
     let column = |(field, values): (&FieldRef, &ArrayRef)| {
         let values = match *values.data_type() {
             // A cast from a timestamp would go through the calendar, which has no infinity.
@@ -55,12 +89,15 @@ pub fn with_zones(rows: &RecordBatch, least: TimeKind) -> Result<RecordBatch> {
             }
             _ => values.clone(),
         };
-        Ok((field.name().clone(), values, true))
+        let logical = LogicalType::of(field)
+            .filter(|it| needs_types && matches!(it, LogicalType::Time | LogicalType::Uuid));
+        let marks = logical.map(|it| it.field("").metadata().clone()).unwrap_or_default();
+        Ok((Field::new(field.name(), values.data_type().clone(), true).with_metadata(marks), values))
     };
     let columns = rows.schema_ref().fields().iter().zip(rows.columns()).map(column);
-    match columns.collect::<Result<Vec<_>>>()? {
-        none if none.is_empty() => Ok(rows.clone()),
-        columns => Ok(RecordBatch::try_from_iter_with_nullable(columns)?),
+    match columns.collect::<Result<(Vec<_>, Vec<_>)>>()? {
+        (none, _) if none.is_empty() => Ok(rows.clone()),
+        (fields, columns) => Ok(RecordBatch::try_new(Schema::new(fields).into(), columns)?),
     }
 }
 
@@ -71,7 +108,7 @@ pub fn is_binary(formats: &[i16], at: usize) -> bool {
 
 pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
     let fields = schema.fields().iter().enumerate().map(|(at, field)| {
-        let (kind, modifier) = pg_type(field.data_type());
+        let (kind, modifier) = column_type(field);
         FieldDescription::new(
             // A zero byte would end the name early, and leave the client reading the rest as numbers.
             field.name().replace('\0', "\\0"),
@@ -110,7 +147,11 @@ pub fn rows(batch: &RecordBatch, formats: &[i16], zone: Option<&Zone>) -> Result
     cells::require_writable(batch)?;
     let mut rows = vec![BytesMut::new(); batch.num_rows()];
     for (at, array) in batch.columns().iter().enumerate() {
-        let encode = if is_binary(formats, at) { binary(array)? } else { textual(array, zone)? };
+        let encode = if is_binary(formats, at) {
+            binary(array, column_type(batch.schema_ref().field(at)).0)?
+        } else {
+            textual(array, zone)?
+        };
         let nulls = array.logical_nulls();
         for (row, out) in rows.iter_mut().enumerate() {
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
@@ -134,10 +175,49 @@ fn textual<'a>(array: &'a ArrayRef, zone: Option<&'a Zone>) -> Result<Encode<'a>
             let finite = cells::infinity(array, row).is_none().then(|| time_text(array, row, zone));
             Ok(finite.flatten().map_or_else(|| text(row), Ok)?.into())
         }),
+        DataType::Interval(_) | DataType::Duration(_) => {
+            let parts = interval_parts(array)?;
+            Box::new(move |row| Ok(interval_text(parts[row]).into()))
+        }
         DataType::Boolean => Box::new(|row| Ok(if array.as_boolean().value(row) { "t" } else { "f" }.into())),
         kind if kind.is_floating() => Box::new(move |row| Ok(text(row)?.replace("inf", "Infinity").into())),
         _ => Box::new(move |row| Ok(text(row)?.into())),
     })
+}
+
+/// The months, days and microseconds of each.
+fn interval_parts(spans: &ArrayRef) -> Result<Vec<(i32, i32, i64)>> {
+    if let DataType::Duration(_) = spans.data_type() {
+        let spans = cast(spans, &DataType::Duration(TimeUnit::Microsecond))?;
+        let micros = spans.as_primitive::<DurationMicrosecondType>().values().iter();
+        return Ok(micros.map(|micros| (0, (micros / DAY) as i32, micros % DAY)).collect());
+    }
+    let spans = cast(spans, &DataType::Interval(IntervalUnit::MonthDayNano))?;
+    let spans = spans.as_primitive::<IntervalMonthDayNanoType>().values().iter();
+    Ok(spans.map(|span| (span.months, span.days, span.nanoseconds / 1000)).collect())
+}
+
+/// In the `IntervalStyle` that is called `postgres`, as in `1 year -2 days +03:00:00`.
+fn interval_text((months, days, micros): (i32, i32, i64)) -> String {
+    let (mut parts, mut follows_minus) = (Vec::new(), false);
+    let mut sign = |is_negative| match (std::mem::replace(&mut follows_minus, is_negative), is_negative) {
+        (_, true) => "-",
+        (true, false) => "+",
+        (false, false) => "",
+    };
+    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
+        if count != 0 {
+            let plural = if count == 1 { "" } else { "s" };
+            parts.push(format!("{}{} {unit}{plural}", sign(count < 0), count.unsigned_abs()));
+        }
+    }
+    if micros != 0 || parts.is_empty() {
+        let (seconds, fraction) =
+            (micros.unsigned_abs() / 1_000_000, format!(".{:06}", micros.unsigned_abs() % 1_000_000));
+        let clock = format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+        parts.push(format!("{}{clock}{}", sign(micros < 0), fraction.trim_end_matches(['0', '.'])));
+    }
+    parts.join(" ")
 }
 
 /// A date or a timestamp. A year has no sign, and one before the first is counted back as BC.
@@ -173,14 +253,14 @@ fn time_text(array: &ArrayRef, row: usize, zone: Option<&Zone>) -> Option<String
     })
 }
 
-fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
+fn binary(array: &ArrayRef, kind: Type) -> Result<Encode<'_>> {
     let integers = |bytes: usize| -> Result<Encode> {
         let integers = cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
         Ok(Box::new(move |row| Ok(integers.value(row).to_be_bytes()[8 - bytes..].into())))
     };
     let floats =
         || cast(array, &DataType::Float64).map(|floats| floats.as_primitive::<Float64Type>().clone());
-    Ok(match pg_type(array.data_type()).0 {
+    Ok(match kind {
         Type::BOOL => integers(1)?,
         Type::INT2 => integers(2)?,
         Type::INT4 => integers(4)?,
@@ -209,6 +289,25 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
                     _ => micros.value(row).saturating_sub(EPOCH_MICROS),
                 };
                 Ok(micros.to_be_bytes().into())
+            })
+        }
+        Type::INTERVAL => {
+            let parts = interval_parts(array)?;
+            Box::new(move |row| {
+                let (months, days, micros) = parts[row];
+                Ok([&micros.to_be_bytes()[..], &days.to_be_bytes(), &months.to_be_bytes()].concat())
+            })
+        }
+        Type::TIME | Type::UUID => {
+            let text = cells::texts(array, &FormatOptions::new())?;
+            Box::new(move |row| {
+                Ok(match text(row)?.as_str() {
+                    id if kind == Type::UUID => {
+                        uuid::Uuid::try_parse(id).map_err(Error::bug)?.as_bytes().into()
+                    }
+                    "24:00:00" => DAY.to_be_bytes().into(),
+                    time => (string_to_time_nanoseconds(time)? / 1000).to_be_bytes().into(),
+                })
             })
         }
         Type::NUMERIC => {

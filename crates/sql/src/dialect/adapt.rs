@@ -11,7 +11,7 @@ use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, TryCast, Values,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, ScalarUDF, TryCast, Values,
     WindowFrame, WindowFrameBound, binary_expr, cast, lit, try_cast, when,
 };
 use itertools::Itertools;
@@ -20,6 +20,7 @@ use super::casts::{
     as_written, cast_turns, convert, ignore_offset, reading_turns, unify_set_join, unify_union, with_nulls,
 };
 use super::letters::TextFunction;
+use super::nullif::NullIfDouble;
 use super::refusals::{self, text_of, worked_out};
 use super::spans::keep_parts_of_sums;
 use super::text::with_short_lists;
@@ -27,7 +28,7 @@ use super::{Kernel, Lengthening, Spelling, TIMESTAMP, arithmetic, digits, infini
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
-const OF_DOUBLES: [&str; 24] = [
+pub const OF_DOUBLES: [&str; 24] = [
     "power", "log", "ln", "log2", "log10", "exp", "sqrt", "cbrt", "sin", "cos", "tan", "cot", "asin", "acos",
     "atan", "atan2", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh", "degrees", "radians",
 ];
@@ -410,6 +411,9 @@ impl Adapter {
         let of = self.type_of(&value);
         if parts > MOST_PARTS_COPIED || value.is_volatile() {
             let Some(both) = holding_both(&of, &self.type_of(&other)) else {
+                if self.type_of(&other) == DataType::Float64 {
+                    return Ok(ScalarUDF::from(NullIfDouble).call(vec![value, other]));
+                }
                 return not_impl_err!("the two arguments of this NULLIF differ in type; cast one of them");
             };
             let args = [value, other].map(|it| self.adapt(cast(it, both.clone())));

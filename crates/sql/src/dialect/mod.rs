@@ -31,7 +31,9 @@ mod letters;
 mod logical_types;
 mod long_match;
 mod lossless;
+mod nullif;
 mod numbers;
+mod operands;
 mod patterns;
 mod picks;
 mod quantile;
@@ -64,10 +66,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
-pub(crate) use adapt::MOST_SPELLED_OUT;
 pub use adapt::adapt;
+pub(crate) use adapt::{MOST_SPELLED_OUT, OF_DOUBLES};
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;
+pub(crate) use coercion::operand_groups;
 use covariance::Covariance;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
@@ -77,6 +80,7 @@ pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
 pub use lossless::{Lossless, outgrows_float};
 pub(crate) use numbers::{follow_numbers, label_of};
+pub use operands::Operands;
 use picks::Pick;
 pub use quantile::{Quantile, Quantiles};
 pub use session_zone::write_out_zone;
@@ -140,7 +144,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Lengthening::all(),
         Mended::all(),
         Hyperbolic::all(),
-        [TimeInZone.into()],
+        [TimeInZone.into(), nullif::NullIfDouble.into()],
         InZone::ALL.map(ScalarUDF::from),
         stepwise::Stepwise::all()
     )

@@ -26,7 +26,7 @@ use super::coercion::{operand_groups, take_fields};
 use super::refusals::{adds_to_key, text_of};
 use super::zones::InZone;
 use super::{Kernel, Period, TIME, TIMESTAMP, TimeInZone, has_zone, label_of};
-use crate::instants::{self, BOUNDARIES, IN_UTC, Scope, TimeKind, is_timestamp_label};
+use crate::instants::{self, AN_INSTANT, BOUNDARIES, IN_UTC, Scope, TimeKind, is_timestamp_label};
 use crate::{Barrier, dialect};
 
 const UTC: &str = "UTC";
@@ -199,6 +199,11 @@ impl<'a> Writer<'a> {
                     if !instants::survives_cast(value) {
                         self.to_local(value)
                     }
+                }
+                ("labelled", [time, _], _)
+                    if label.as_deref() == Some(AN_INSTANT) && !self.is_instant(time) =>
+                {
+                    return Err(instants::no_instant().into());
                 }
                 ("labelled", [Expr::BinaryExpr(it), _], _) if label.as_deref() == Some(BOUNDARIES) => {
                     let starts =

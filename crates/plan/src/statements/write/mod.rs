@@ -145,6 +145,17 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let tried =
         if restored.is_some() { format!("SELECT * FROM {}", ballpark_sql::quoted(&name)) } else { sql };
     exactly(parse::parse(&tried)?, &with_it)?;
+    // A query of the view has one view more than the view's own text.
+    let reading = parse::parse(&format!("SELECT 1 FROM {}", ballpark_sql::quoted(&name)))?;
+    if let Err(error) = typed(reading, &Snapshot { viewpoint: None, ..with_it.clone() })
+        && error.code == "too_large"
+    {
+        let advice = "store one of the views that it reads as a table";
+        return Err(Error::user(
+            "too_large",
+            format!("no query could read {name}, with all the views in it; {advice}"),
+        ));
+    }
     let binding = views::bind(&view, &with_it)?;
     view.meaning = binding.meaning;
     if let Some(origin) = &mut view.origin

@@ -18,6 +18,7 @@ use ballpark_catalog::{Provenance, staged_for};
 use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows};
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Places, Reading};
+use ballpark_storage::with_local_times;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -107,7 +108,7 @@ async fn load(
         request.load_id.as_deref().map_or(Ok(()), Backup::require_receipts)?;
         let schema = reader.schema().await?;
         let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
-        let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
+        let schema = Arc::new(arrow::datatypes::Schema::new(with_local_times(&schema).fields().clone()));
         Ok(LoadRequest { schema, files: files.unwrap_or_default(), ..request })
     };
     let request = reading.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
@@ -148,7 +149,8 @@ async fn import(
     };
     let (request, ImportRequest { files, reading }) =
         asking.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
-    let request = LoadRequest { schema: reading.schema(), files: File::versions(&files), ..request };
+    let request =
+        LoadRequest { schema: with_local_times(&reading.schema()), files: File::versions(&files), ..request };
     let bytes_read = Arc::new(AtomicU64::new(0));
     let import = Rows::Imported(Import { files, reading, bytes_read: bytes_read.clone() });
     let lines = async_stream::stream! {

@@ -33,7 +33,7 @@ use tokio::time::{sleep, timeout};
 
 use self::plain::{MakePlain, is_postgresqls};
 use super::settings::Shown;
-use super::values::pg_type;
+use super::values::column_type;
 use crate::relations::Relation;
 use crate::text;
 
@@ -115,6 +115,7 @@ async fn ask(
     settings: Shown,
     caller: Caller,
 ) -> Result<RecordBatch> {
+    let sql = plain::keywords_for_jdbc(&sql).unwrap_or(sql);
     // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
     ballpark_plan::check_limits(&sql)
         .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
@@ -218,7 +219,7 @@ async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Resu
         .iter()
         .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (oid(table), at, field)));
     let columns: Vec<_> = columns.collect();
-    let types = || columns.iter().map(|(.., field)| pg_type(field.data_type()));
+    let types = || columns.iter().map(|(.., field)| column_type(field));
     let rows = [
         ("table_oid", numbers(columns.iter().map(|(table, ..)| *table))),
         ("place", numbers(columns.iter().map(|(_, at, _)| *at))),
@@ -253,6 +254,8 @@ fn format_type() -> ScalarUDF {
             (Type::FLOAT4, _) => "real".into(),
             (Type::FLOAT8, _) => "double precision".into(),
             (Type::TIMESTAMP, _) => "timestamp without time zone".into(),
+            (Type::TIMESTAMPTZ, _) => "timestamp with time zone".into(),
+            (Type::TIME, _) => "time without time zone".into(),
             (Type::NUMERIC, Some(modifier @ 4..)) => {
                 format!("numeric({},{})", modifier >> 16, (modifier - 4) & 0xffff)
             }

@@ -3,6 +3,7 @@
 //! Casts to object ids and collations go, functions about owners and visibility become constants, and whatever
 //! depends on an `absent` catalog becomes empty or NULL.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
@@ -11,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
+use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
 use super::{Relation, absent, has_view, oid, parse, plain_name, privileges};
 use crate::postgres::settings::{SERVER_VERSION, Shown};
@@ -29,6 +31,17 @@ pub fn constant(function: &str) -> Option<Value> {
         | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
         _ => return None,
     })
+}
+
+/// JDBC's `getSQLKeywords` asks for those that are not in a list, which is longer than a text may be. This selects the answer.
+pub fn keywords_for_jdbc(sql: &str) -> Option<String> {
+    const START: &str =
+        "select string_agg(word, ',') from pg_catalog.pg_get_keywords() where word <> ALL ('{";
+    let standard = BTreeSet::from_iter(sql.strip_prefix(START)?.strip_suffix("}'::text[])")?.split(','));
+    let reserved = RESERVED_FOR_TABLE_ALIAS.iter().chain(RESERVED_FOR_COLUMN_ALIAS);
+    let mut ours = BTreeSet::from_iter(reserved.map(|word| format!("{word:?}").to_lowercase()));
+    ours.retain(|word| !standard.contains(word.as_str()));
+    Some(format!("SELECT '{}' AS string_agg", Vec::from_iter(ours).join(",")))
 }
 
 /// Whether only this catalog knows the function.
@@ -397,6 +410,14 @@ impl VisitorMut for MakePlain<'_> {
                 if let Some(value) = absent::value_of_total(query) {
                     *expr = value;
                 }
+            }
+            // JDBC finds a type's class by its bare name, which it uses only if the type is on the path.
+            Expr::AnyOp { right, .. }
+                if let Expr::Function(call) = &**right
+                    && plain_name(&call.name) == "current_schemas" =>
+            {
+                let has_implicit = call.args.to_string().eq_ignore_ascii_case("(true)");
+                **right = Expr::value(text(if has_implicit { "{pg_catalog,public}" } else { "{public}" }));
             }
             Expr::Exists { subquery, negated } if absent::is_empty(subquery, &[]) => {
                 *expr = Expr::value(Value::Boolean(*negated));

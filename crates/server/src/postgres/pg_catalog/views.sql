@@ -24,13 +24,15 @@ SELECT table_oid AS attrelid, name AS attname, place AS attnum, type_oid AS attt
 FROM ballpark_columns;
 
 CREATE VIEW pg_type AS
-SELECT oid, typname, 11 AS typnamespace, 'b' AS typtype, false AS typnotnull, -1 AS typtypmod,
+SELECT oid, typname, typlen, 11 AS typnamespace, 'b' AS typtype, false AS typnotnull, -1 AS typtypmod,
        0 AS typbasetype, 0 AS typcollation, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim,
        CAST(NULL AS TEXT) AS typdefault, prefix || 'in' AS typinput, prefix || 'recv' AS typreceive,
        prefix || 'send' AS typsend
-FROM (VALUES (16, 'bool', 'bool'), (20, 'int8', 'int8'), (21, 'int2', 'int2'), (23, 'int4', 'int4'),
-             (25, 'text', 'text'), (700, 'float4', 'float4'), (701, 'float8', 'float8'), (1082, 'date', 'date_'),
-             (1114, 'timestamp', 'timestamp_'), (1700, 'numeric', 'numeric_')) AS t (oid, typname, prefix);
+FROM (VALUES (16, 'bool', 1, 'bool'), (19, 'name', 64, 'name'), (20, 'int8', 8, 'int8'), (21, 'int2', 2, 'int2'),
+             (23, 'int4', 4, 'int4'), (25, 'text', -1, 'text'), (700, 'float4', 4, 'float4'), (701, 'float8', 8, 'float8'),
+             (1082, 'date', 4, 'date_'), (1083, 'time', 8, 'time_'), (1114, 'timestamp', 8, 'timestamp_'),
+             (1184, 'timestamptz', 8, 'timestamptz_'), (1186, 'interval', 16, 'interval_'), (1700, 'numeric', -1, 'numeric_'),
+             (2950, 'uuid', 16, 'uuid_')) AS t (oid, typname, typlen, prefix);
 
 CREATE VIEW pg_settings AS SELECT * FROM ballpark_settings;
 

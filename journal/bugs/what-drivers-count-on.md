@@ -1,0 +1,30 @@
+# What drivers count on was refused, or misread
+
+Found by model testers of the clients and of SQL. Unless another is named, the test is in `tests/defects/test_driver_idioms.py`.
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| CA42 | A client that read 50 rows a second was cut off. | Its kernel reopens the window only once much of its buffer is free, so for minutes it looks like one that reads nothing. No setting of ours can tell them apart. | A PostgreSQL client has half an hour while its machine answers, and 30 s otherwise, or once it must leave. |
+| CA30, EC06 | With asyncpg, a parameter in arithmetic or in a call failed. | It took its neighbour's type or none, was described with a bare NULL, and its value then changed the column's type. | Its operator or function gives the type. A NULL of that type stands in. Numbers are sent in the type that was told, if that holds them. |
+| EC05 | A list with two casts was refused. | It was bound once. | Each cast gets its own copy. |
+| CA45 | `GROUP BY $1` was a place only over HTTP. | Only `ORDER BY` had been mended. | Both are. |
+| CB12 | JDBC's `getSQLKeywords` and `getMaxColumnNameLength` failed. | The first has a text of over 4,096 bytes. `pg_type` lacked rows and `typlen`. | The first is answered from the parser's reserved words. |
+| W59 | Superset's *Stop* failed. | `pg_backend_pid()` was 0. | See `postgres/backend.rs`. Its statements are tested, but Superset itself was not run. |
+| W72 | `NULLIF` of a random `BIGINT` and a double was refused. | No type holds both. | A function compares as doubles and keeps the number. `test_remnants.py`. |
+| KA17, PC11 | The message for a missing `GROUP BY` had internal names. | It was DataFusion's. | It is ours. `test_open_clients.py`. |
+| FD10 | Python could not load a frame whose long texts lay together. | Batches were cut by the mean row. | One that is too large is halved. |
+| | `PGInterval` read a difference of timestamps as zero. JDBC read no `TIME`, UUID, or year outside 1 to 9999. | All were texts in Arrow's spelling. | Intervals and years are PostgreSQL's. JDBC is told of times and UUIDs. Other drivers keep getting texts, as their programs expect. |
+| | A view's `TIMESTAMPTZ` was listed as `timestamp`. | The catalog chose types by itself. | It lists what a query would send. |
+| | `INTERVAL (TRY_CAST('3000000000' AS INT)) SECOND` was not NULL. | The cast was dropped, as a parameter's is. | A computed count multiplies one unit. |
+| | Five of JDBC's `{fn ..}`, `ESCAPE $1` and `current_user` were refused. | The parser or DataFusion lacked them. | They are spelled out. |
+| | A ninth nested view was accepted. | Only its text was tried. | So is a query of it. |
+
+**No bug.** W22: a `TIME` ignores an offset in DuckDB too. A case of `test_these_have_duckdbs_answer` guards that. A scalar subquery in a `FILTER` is answered. `IN (SELECT ..)` there is a part of W73.
+
+**No fix on the server.** W23: SQLAlchemy sends `a // b` as `a / b`, and `Float` as `FLOAT`. Ibis's backend for PostgreSQL sends `desc` with `nulls_first` as a bare `DESC`. Each text has DuckDB's meaning here when an analyst writes it,
+and the same driver carries both.
+
+**Left.** asyncpg learns an array's type by a recursive query over arrays, whose answer needs the type `"char"`. So it is still asked for lists as texts.
+
+**Cost.** Describing a statement with untyped parameters plans it once more, and so does `CREATE VIEW`. Each PostgreSQL connection makes two system calls every 5 s.
+A PostgreSQL client that has stopped reading keeps its answer for half an hour, within its user's share of memory.
