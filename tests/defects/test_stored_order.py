@@ -63,11 +63,12 @@ def test_rows_that_were_numbered(up):
         assert_stated(cluster, f"SELECT {measure} FROM reloaded", 100)
 
 
-def test_a_table_so_large_that_it_is_read_by_ranges(up):
+def test_a_large_table_with_a_key(up):
     cluster = up(SMALL)
     cluster.load(
         "shipments",
-        "SELECT i::INT AS id, (400 + i % 200)::INT AS revenue FROM range(17000000) AS rows(i)",
+        "SELECT i::INT AS id, (400 + i % 200)::INT AS revenue, (400 + (i + 1) % 200)::INT AS billed "
+        "FROM range(17000000) AS rows(i)",
         "--shard-key id",
     )
     cluster.sql("CREATE TABLE pilot AS SELECT id FROM shipments LIMIT 60000")
@@ -77,6 +78,10 @@ def test_a_table_so_large_that_it_is_read_by_ranges(up):
         assert_rebate_covers(cluster, "p.id IS NOT NULL", f"shipments s LEFT JOIN {table} p ON p.id = s.id")
     batch = first_ids(cluster, 10000)
     assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE id IN {batch[:1000]}) FROM shipments", 20)
+    # Neither column shows this backfill by itself.
+    cluster.both(f"UPDATE shipments SET billed = revenue WHERE id IN {batch}")
+    for measure in ("COUNT(*)", "COUNT(DISTINCT id)"):
+        assert_stated(cluster, f"SELECT {measure} FILTER (WHERE billed = revenue) FROM shipments", 20)
     for change in ("UPDATE shipments SET revenue = 400", "DELETE FROM shipments"):
         cluster.both(f"{change} WHERE id IN {batch}")
         assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 30)
@@ -89,9 +94,15 @@ def test_a_backfill_of_the_ids_of_a_limit(up):
     assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 100)
 
 
-def test_a_backfill_of_a_large_table_with_no_key(up):
+def test_a_large_table_with_no_key(up):
     cluster = up(SMALL)
-    cluster.load("shipments", "SELECT i::INT AS id, 0::INT AS flag FROM range(17000000) AS rows(i)")
+    columns = "i::INT AS id, 0::INT AS flag, (i % 5000)::INT AS depot, (i // 5000)::INT AS trip, epoch_ms(i) AS sent"
+    cluster.load("shipments", f"SELECT {columns} FROM range(17000000) AS rows(i)")
+    cluster.sql("CREATE TABLE pilot AS SELECT * FROM shipments LIMIT 10000")
+    for on in ("p.sent = s.sent", "p.depot = s.depot AND p.trip = s.trip"):
+        assert_stated(cluster, f"SELECT COUNT(p.id) FROM shipments s LEFT JOIN pilot p ON {on}", 20, "SELECT 10000")
+    ranges = " OR ".join(f"id > {id - 1} AND id < {id + 1}" for id in first_ids(cluster, 150))
+    assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE {ranges}) FROM shipments", 20, "SELECT 150")
     cluster.sql(f"UPDATE shipments SET flag = 1 WHERE id IN {first_ids(cluster, 10000)}")
     assert_stated(cluster, "SELECT COUNT(*) FILTER (WHERE flag = 1) FROM shipments", 200, "SELECT 10000")
 

@@ -47,7 +47,7 @@ pub struct Class(u8);
 /// Which slice of which stratum a row was drawn in.
 ///
 /// ```text
-/// bit 24: split | 20..24: class | 16..20: stratum | 1..16: pair | 0: which slice of the pair
+/// bit 25: split | 21..25: class | 16..21: stratum | 1..16: pair | 0: which slice of the pair
 /// ```
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Draw(pub u32);
@@ -142,20 +142,29 @@ impl Class {
 }
 
 impl Draw {
-    /// The strata of a partition are told apart by so many numbers. Those that share one are merged for the variance.
-    pub const STRATA: u32 = 16;
+    /// The strata of a partition are told apart by up to so many numbers. Those that share one are merged for the variance.
+    pub const STRATA: u32 = 32;
+
+    /// How many of those numbers a pair uses. One partition may hold all of a group's variance, which must then rest on
+    /// [`Self::STRATA`] squares. Each later pair adds to those, and so needs fewer.
+    #[inline]
+    pub fn strata(pair: u32) -> u32 {
+        (Self::STRATA >> (pair + 1).ilog2()).max(1)
+    }
 
     /// `place` is that of the slice in its stratum's order. The rows of a key are *split* if they lie in many units.
+    #[inline]
     pub fn new(class: Class, stratum: u32, place: u32, is_split: bool) -> Self {
-        Self(u32::from(is_split) << 24 | u32::from(class.0) << 20 | (stratum % Self::STRATA) << 16 | place)
+        let number = stratum & (Self::strata(place / 2) - 1);
+        Self(u32::from(is_split) << 25 | u32::from(class.0) << 21 | number << 16 | place)
     }
 
     pub fn class(self) -> Class {
-        Class::numbered(self.0 as usize >> 20)
+        Class::numbered(self.0 as usize >> 21)
     }
 
     pub fn is_split(self) -> bool {
-        self.0 >> 24 != 0
+        self.0 >> 25 != 0
     }
 
     /// The ordinary pair that it is read with.
@@ -164,11 +173,13 @@ impl Draw {
     }
 
     /// Equal for the two slices of a pair, and for no others of their partition.
+    #[inline]
     pub fn pair(self) -> u32 {
         self.0 >> 1
     }
 
     /// 0 or 1.
+    #[inline]
     pub fn slice_of_pair(self) -> u32 {
         self.0 & 1
     }

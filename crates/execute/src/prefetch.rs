@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use ballpark_error::Result;
 use ballpark_finalize::Stop;
-use ballpark_plan::{Right, Step};
+use ballpark_plan::{Filter, Right, Step};
 use ballpark_storage::{Projected, Segment, SegmentId, prefetch};
 
-use crate::sample::{Batch, Itinerary, Sample, columns_read};
+use crate::sample::{Batch, Itinerary, Sample};
 
 /// What one scan reads of its rows.
 #[derive(Clone, Copy)]
@@ -34,7 +34,12 @@ impl<'a> Reading<'a> {
 
     fn unless_resident(self, segment: &Segment) -> Option<Projected<'_>> {
         let Step::Scan { filters, columns, .. } = self.scan else { return None };
-        let columns = columns_read(segment, filters, columns);
+        let tested = filters.iter().flat_map(|filter| match filter {
+            &Filter::Between { column, low, high } if segment.info().lies_between(column, low, high) => &[],
+            Filter::Between { column, .. } => std::slice::from_ref(column),
+            Filter::Predicate(predicate) => predicate.columns(),
+        });
+        let columns = columns.iter().chain(tested).copied().collect();
         Some(Projected { segment, columns, positions: self.positions }).filter(|it| !it.is_resident())
     }
 }

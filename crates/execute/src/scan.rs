@@ -89,7 +89,8 @@ impl Scan<'_> {
                     some.push((start..end, *draw));
                     waiting += (end - std::mem::replace(&mut start, end)) as usize;
                     if waiting >= at_a_time.get() {
-                        rows.push_labelled(segment, &std::mem::take(&mut some));
+                        rows.push_labelled(segment, &some);
+                        some.clear();
                         flush(std::mem::take(&mut rows))?;
                         waiting = 0;
                     }

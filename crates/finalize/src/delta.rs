@@ -438,11 +438,13 @@ impl Site<'_> {
                 let count = self.point(&parts[1])?;
                 let trusted = count.slack <= NEARLY_STRAIGHT * count.value;
                 let is_barely_met = self.half_width(&count).is_some_and(|half| half.unseen() > count.value);
+                let most_overstated = count.value / self.ends(&parts[1]).0.max(0.0);
                 let mut mean = self.divided(self.point(&parts[0])?, count, 1.0).trusted_if(trusted);
-                // Such a group may be far smaller than it seems, and one unread outlier most of its sum.
+                // Such a group may have few more rows than were counted. The error of its sum is then shared among those.
                 if is_barely_met {
-                    let (least, most) = self.ends(node);
-                    mean.slack += ((mean.value - least).max(most - mean.value) - self.error(&mean)).max(0.0);
+                    let ((least, most), error) = (self.ends(node), self.error(&mean));
+                    let reach = (mean.value - least).max(most - mean.value).min(most_overstated * error);
+                    mean.slack += (reach - error).max(0.0);
                 }
                 mean
             }

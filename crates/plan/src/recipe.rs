@@ -57,9 +57,9 @@ pub struct Sizing {
 /// Which of a table's rows are drawn together.
 #[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize)]
 pub struct Units {
-    /// Whole keys are, in a partition where none but the hot ones has more rows than this.
+    /// Keys are small in a partition where none but the hot ones has more rows than this. A unit may then be as long as one.
     pub most_key_rows: u64,
-    /// Otherwise blocks of so many are.
+    /// Otherwise it is a block of so many.
     pub block_rows: u64,
     /// Each group lies within one key, and most keys are small. They are kept whole, and so are certain once read.
     pub are_groups: bool,
@@ -69,7 +69,7 @@ pub struct Units {
     pub span_loads: bool,
     /// A row's class is taken to bound that row's own size, so a key's class is at least that of its largest row.
     pub bound_each_row: bool,
-    /// Rows that are stored side by side may be alike, so no unit is drawn together with its neighbours.
+    /// No unit is drawn together with its neighbours, even where a load has shuffled them.
     pub are_scattered: bool,
 }
 

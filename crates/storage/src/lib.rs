@@ -11,7 +11,6 @@
 
 mod build;
 mod cache;
-mod clustering;
 mod columns;
 mod disk;
 mod folder;

@@ -107,10 +107,6 @@ impl Segment {
         self.runs().rows_from_each(&self.file, positions, more).map_err(|error| self.blame(error))
     }
 
-    pub(crate) fn verdicts(&self) -> &crate::clustering::Verdicts {
-        &self.footer.verdicts
-    }
-
     /// About how many keys there are among so many of its rows.
     pub fn keys_among(&self, rows: usize) -> u64 {
         (rows as u64 * u64::from(self.runs().len())).div_ceil(self.info().rows.max(1))

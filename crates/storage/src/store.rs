@@ -176,7 +176,6 @@ impl Store {
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
         self.unsound.lock().remove(&id);
-        segment.verdicts().keep_at(self.verdicts_path(id));
         self.open.insert(id, segment.clone());
         Ok(Some(segment))
     }
@@ -206,7 +205,6 @@ impl Store {
         unless_missing(fs::remove_file(self.path(id)))?;
         self.unsound.lock().remove(&id);
         unless_missing(fs::remove_file(self.quarantined_path(id)))?;
-        _ = fs::remove_file(self.verdicts_path(id));
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();
         Ok(())
@@ -214,10 +212,6 @@ impl Store {
 
     fn path(&self, id: SegmentId) -> PathBuf {
         self.kept_dir.join(file_name(id))
-    }
-
-    fn verdicts_path(&self, id: SegmentId) -> PathBuf {
-        self.kept_dir.with_file_name("clustering").join(id.to_string())
     }
 
     fn quarantined_path(&self, id: SegmentId) -> PathBuf {

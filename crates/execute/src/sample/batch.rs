@@ -109,18 +109,14 @@ impl Batch {
         let Some(chosen) = &self.chosen else { return Ok([&self.covered[..], &self.sought].concat()) };
         let mut done = if chosen.is_last() { self.sought.clone() } else { Vec::new() };
         for partners in self.partners.chunk_by(|a, b| a.0 == b.0) {
-            for home in &self.home {
-                let mut rows = Rows::new();
-                for (_, segment) in partners {
-                    rows.push(segment, segment.rows_of_slice(home)?);
-                }
-                done.push((partners[0].0, chosen.count_partners(&rows, home)?));
-            }
             let mut rows = Rows::new();
             for (_, segment) in partners {
+                for home in &self.home {
+                    rows.push(segment, segment.rows_of_slice(home)?);
+                }
                 self.cells.rows_of_each(segment)?.into_iter().for_each(|some| rows.push(segment, some));
             }
-            done.push((partners[0].0, chosen.count_scattered_partners(&rows)?));
+            done.push((partners[0].0, chosen.count_partners(&rows)?));
         }
         Ok(done)
     }
@@ -167,13 +163,10 @@ impl Batch {
         Ok(())
     }
 
-    fn add(&mut self, segment: &Arc<Segment>, mut pieces: Vec<Piece>) {
-        let ranges: Vec<_> = if self.is_labelled {
-            pieces.sort_by_key(|(rows, _)| rows.start);
-            pieces.into_iter().map(|(rows, draw)| (rows, draw.0)).collect()
-        } else {
-            merged(pieces.into_iter().map(|(rows, _)| rows)).into_iter().map(|rows| (rows, 0)).collect()
-        };
+    /// The pieces ascend.
+    fn add(&mut self, segment: &Arc<Segment>, pieces: Vec<Piece>) {
+        let label = |draw: Draw| if self.is_labelled { draw.0 } else { 0 };
+        let ranges: Vec<_> = pieces.into_iter().map(|(rows, draw)| (rows, label(draw))).collect();
         if !ranges.is_empty() {
             self.rows.push((segment.clone(), ranges));
         }

@@ -5,7 +5,6 @@
 //! of several values, and counts with the first visit that is for any row at its position, or else with the last.
 
 use std::cell::RefCell;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
@@ -16,9 +15,6 @@ use hashbrown::HashSet;
 
 use super::focus::{Focus, numbers};
 use crate::texts::{self, Texts, Verdicts};
-
-/// A slice with more positions than this tells only groups of neighbours apart.
-const MOST_BITS: u32 = 22;
 
 /// Which values of the focus column a visit is for. It is the same for a pair in every partition.
 pub struct Choice {
@@ -91,26 +87,8 @@ impl Chosen {
         Ok(due)
     }
 
-    /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done. Those
-    /// outside `home` were sought for a hot or a heavy key, and count in their own slice.
-    pub fn count_partners(&self, partners: &Rows, home: &RangeInclusive<Position>) -> Result<u64> {
-        let Some(met) = &self.met else { return Ok(0) };
-        let (first, width) = (*home.start(), home.end() - home.start());
-        let shift = (Position::BITS - width.leading_zeros()).saturating_sub(MOST_BITS);
-        // One bit beyond the slice's own is for all other positions.
-        let elsewhere = (width >> shift) as usize + 1;
-        let bit = move |at: Position| ((at.wrapping_sub(first) >> shift) as usize).min(elsewhere);
-        let mut counted = vec![if self.is_last() { u64::MAX } else { 0 }; elsewhere / 64 + 1];
-        let [due, done] = &*met.borrow();
-        due.iter().for_each(|&at| counted[bit(at) / 64] |= 1 << (bit(at) % 64));
-        let uncounted = done.iter().map(|&at| bit(at)).chain([elsewhere]);
-        uncounted.for_each(|bit| counted[bit / 64] &= !(1 << (bit % 64)));
-        let counted = &counted[..];
-        Ok(partners.at(move |at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
-    }
-
-    /// The same for partners from all over a partition, whose positions are too many for a bit each.
-    pub fn count_scattered_partners(&self, partners: &Rows) -> Result<u64> {
+    /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done.
+    pub fn count_partners(&self, partners: &Rows) -> Result<u64> {
         let Some(met) = self.met.as_ref().filter(|_| !partners.is_empty()) else { return Ok(0) };
         let [due, done] =
             met.borrow().each_ref().map(|met| HashSet::<Position>::from_iter(met.iter().copied()));

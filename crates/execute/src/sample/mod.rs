@@ -3,7 +3,6 @@
 //! ```text
 //! sizes       how many times more than an ordinary row each row can add to a sum
 //! heavy       the same for the keys of a lookup
-//! evenness    whether a range of positions is a fair sample
 //! strata      a partition's rows as units and strata, which holds for every seed
 //! stretch     the strata that are cut from a range of rows
 //! focus       how far each group is to be read
@@ -16,7 +15,6 @@
 
 mod batch;
 mod chosen;
-mod evenness;
 mod focus;
 mod heavy;
 mod sizes;
@@ -35,7 +33,6 @@ pub use self::batch::Batch;
 use self::batch::Cells;
 use self::chosen::Choice;
 pub use self::chosen::Chosen;
-pub use self::evenness::columns_read;
 pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer, digest};
@@ -115,7 +112,7 @@ impl Itinerary {
                 continue;
             }
             if strata.keeps_keys {
-                pairs.clone().try_for_each(|pair| read(sample.by_keys(pair, self.is_labelled)?, choice))?;
+                pairs.clone().try_for_each(|pair| read(sample.by_ranges(pair, self.is_labelled)?, choice))?;
                 continue;
             }
             for (at, share) in strata.shares.iter().enumerate() {
@@ -150,7 +147,7 @@ impl Sample {
         let mut pieces = Vec::new();
         share.singles.iter().for_each(|singles| self.order.list_singles(singles, pairs, &mut pieces));
         let short = share.stretches.iter().filter(|stretch| self.order.is_short(stretch));
-        short.for_each(|stretch| self.order.list(stretch, pairs, &mut pieces));
+        short.for_each(|stretch| self.order.list(stretch, pairs, |piece| pieces.push(piece)));
         pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
         pieces
     }
@@ -167,14 +164,12 @@ impl Sample {
     }
 
     /// A pair of ranges of positions in every segment, and all else that is read with that.
-    fn by_keys(&self, pair: u32, is_labelled: bool) -> Result<Batch> {
+    fn by_ranges(&self, pair: u32, is_labelled: bool) -> Result<Batch> {
         let Strata { shares, partners, .. } = &self.strata;
         let places = [2 * pair, 2 * pair + 1];
         let home = places.map(|place| self.positions_at(place));
         let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
-        // One partition may hold all of a group's variance, which must not rest on its first few pairs alone.
-        let parts =
-            if self.strata.is_shuffled && is_labelled && pair < Draw::STRATA { Draw::STRATA } else { 1 };
+        let parts = if is_labelled { Draw::strata(pair) } else { 1 };
         for share in shares {
             let mut pieces = Vec::new();
             for (place, positions) in places.into_iter().zip(&home) {
@@ -182,14 +177,12 @@ impl Sample {
                 let edge = |part: u32| rows.start + (rows.end - rows.start) * part / parts;
                 let piece =
                     |part| (edge(part)..edge(part + 1), Draw::new(Class::ORDINARY, part, place, false));
-                without((0..parts).map(piece), &share.away, &mut pieces);
+                (0..parts).map(piece).for_each(without(&share.away, &mut pieces));
             }
             batch.cover(self.strata.input, &share.segment, pieces);
         }
         // Outliers and hot keys come after the long runs, so that they are read from their pinned copies.
-        for (at, share) in shares.iter().enumerate() {
-            batch.cover(self.strata.input, &share.segment, self.pieces_of(at, &(pair..pair + 1)));
-        }
+        (0..shares.len()).for_each(|at| self.cover_stretches(at, &(pair..pair + 1), &mut batch));
         batch.cover_partners_at_home()?;
         Ok(batch)
     }
@@ -208,21 +201,19 @@ impl Sample {
         for share in shares.iter().filter(|share| share.away.first() != Some(&share.rows)) {
             let found = batch.cells.rows_of_each(&share.segment)?.into_iter().zip(draws.iter().copied());
             let mut pieces = Vec::new();
-            without(found.filter(|(rows, _)| !rows.is_empty()), &share.away, &mut pieces);
+            found.filter(|(rows, _)| !rows.is_empty()).for_each(without(&share.away, &mut pieces));
             batch.cover(*input, &share.segment, pieces);
         }
-        for (at, share) in shares.iter().enumerate() {
-            batch.cover(*input, &share.segment, self.pieces_of(at, &pairs));
-        }
+        (0..shares.len()).for_each(|at| self.cover_stretches(at, &pairs, &mut batch));
         batch.cover_partners_at_home()?;
         Ok(batch)
     }
 
     /// Partners are sought by key, and some of them with every pair. So each pair counts for an equal share of them.
     fn by_blocks(&self, share: usize, pairs: Range<u32>, is_labelled: bool) -> Batch {
-        let Strata { input, shares, partners, partner_rows, .. } = &self.strata;
+        let Strata { partners, partner_rows, .. } = &self.strata;
         let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
-        batch.cover(*input, &shares[share].segment, self.pieces_of(share, &pairs));
+        self.cover_stretches(share, &pairs, &mut batch);
         if share == 0 {
             let until = |rows: u64, pair: u32| rows * u64::from(pair) / u64::from(self.sampling.pairs());
             let done =
@@ -233,21 +224,25 @@ impl Sample {
     }
 
     /// Of one segment's stretches.
-    fn pieces_of(&self, at: usize, pairs: &Range<u32>) -> Vec<Piece> {
+    fn cover_stretches(&self, at: usize, pairs: &Range<u32>, batch: &mut Batch) {
         let (share, short) = (&self.strata.shares[at], &self.pieces[at]);
         let end_of = |pair: u32| short.partition_point(|(_, draw)| draw.read_with() < pair);
         let mut listed = short[end_of(pairs.start)..end_of(pairs.end)].to_vec();
         let long = &share.stretches[..share.stretches.partition_point(|it| !self.order.is_short(it))];
-        // In order of their rows, which leaves little for the sort below to do.
-        for stretch in long.iter().sorted_by_key(|stretch| stretch.rows.start) {
-            self.order.list(stretch, pairs, &mut listed);
+        let (ordinary, large): (Vec<_>, Vec<_>) = long.iter().partition(|it| it.class == Class::ORDINARY);
+        // An ordinary stretch has holes where its large rows are. Most pieces are of the long ones, which need no sort.
+        let mut most =
+            Vec::with_capacity(ordinary.iter().map(|it| self.order.likely_pieces(it, pairs)).sum());
+        for stretch in ordinary.into_iter().sorted_by_key(|stretch| stretch.rows.start) {
+            self.order.list(stretch, pairs, without(&share.large, &mut most));
         }
-        // An ordinary stretch has holes where its large rows are.
-        let mut pieces = Vec::with_capacity(listed.len());
-        pieces.extend(listed.extract_if(.., |(_, draw)| draw.class() != Class::ORDINARY));
+        let mut others = Vec::from_iter(listed.extract_if(.., |(_, draw)| draw.class() != Class::ORDINARY));
+        large.into_iter().for_each(|stretch| self.order.list(stretch, pairs, |piece| others.push(piece)));
         listed.sort_by_key(|(rows, _)| rows.start);
-        without(listed, &share.large, &mut pieces);
-        pieces
+        listed.into_iter().for_each(without(&share.large, &mut others));
+        others.sort_by_key(|(rows, _)| rows.start);
+        batch.cover(self.strata.input, &share.segment, most);
+        batch.cover(self.strata.input, &share.segment, others);
     }
 
     /// Of the slice that has this place in the order.

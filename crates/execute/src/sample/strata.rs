@@ -1,15 +1,16 @@
 //! Divides one partition of a sampled table into units, and those into strata.
 //!
 //! An interval must allow for one more unit as large as any that is unread. So units should be small, and whatever is
-//! large should be read sooner. There are two ways to cut a partition:
+//! large should be read sooner. Rows lie in the order of a hash that users can see, so neighbours may be alike. There
+//! are three ways to cut a partition, and none assumes that they are not:
 //!
-//! - **By keys**, where every key is small but for a few. A slice is a range of positions, which is one long read in
-//!   each segment and holds its own partners. A unit is a key, which is a single row if the key is unique or absent.
-//!   The few *hot* keys are cut into blocks. Where neighbouring keys may be alike, a slice is *scattered* instead: it is
-//!   made of many *cells*, which are ranges so narrow that few have more than one key.
-//! - **By blocks** of a few rows, where keys are large. Partners are then sought by key.
+//! - **By blocks** of a few rows, each drawn apart from its neighbours. Partners are sought by key.
+//! - **By cells**, where the query needs whole keys. These are ranges of positions so narrow that few have more than one
+//!   key, and are drawn as blocks are. The few *hot* keys are cut into blocks.
+//! - **By ranges**, where rows have no key and so were shuffled. A slice is one long read in each segment, and its units
+//!   are single rows.
 //!
-//! Either way, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
+//! In each, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
 //!
 //! Finding those takes a pass over the partition's outliers, so it is remembered, and no small load may make it stale.
 //! So a small load's rows are strata of their own, cut by blocks, and its keys are weighed apart from the others.
@@ -26,29 +27,24 @@ use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 
 use super::batch::Partners;
-use super::evenness::reads_clustered;
 use super::sizes::{Sizer, Sizes, combined, digest};
 use super::stretch::{Singles, Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
 use crate::{Counts, Segments};
 
-/// Where keys are units, a hot one is cut into blocks as long as the others, up to this.
+/// Where keys are small, blocks are as long as they are, up to this.
 const MOST_BLOCK_ROWS: u64 = 16;
 /// So many large rows may lie together by chance. More are most of their segment, and are not worth listing one by one.
 const MOST_CHANCE_NEIGHBOURS: usize = 4;
 const LEAST_CELLS_PER_KEY: u64 = 2;
-/// A longer partition is cut into cells only if its keys must stay whole.
-const MOST_SEARCHED_ROWS: usize = 2 << 20;
 
 pub struct Strata {
     pub(super) input: usize,
     pub(super) positions: RangeInclusive<Position>,
     /// Whether the rows that are in no stretch are cut by keys. If not, there are none.
     pub(super) keeps_keys: bool,
-    /// How many cells its positions are cut into, if its keys are scattered. A power of two.
+    /// How many cells its positions are cut into, if it is a sample of whole keys. A power of two.
     pub(super) cells: Option<u32>,
-    /// Whether its rows have no key, and so lie in a random order.
-    pub(super) is_shuffled: bool,
     pub(super) block_rows: u32,
     pub(super) shares: Vec<Share>,
     pub(super) partners: Partners,
@@ -137,15 +133,6 @@ impl Strata {
         let design = if sampling.is_census {
             Arc::new(designer.plain())
         } else {
-            if !designer.units.are_scattered {
-                let (has_key, loads_apart) = (!designer.units.are_rows, designer.cuts_small_loads_apart());
-                let is_ranged = |of: usize, segment: &Segment| {
-                    of != input || has_key && (segment.info().partition.is_some() || !loads_apart)
-                };
-                if reads_clustered(sizer, step, (segments, partition), &is_ranged)? {
-                    designer.units.are_scattered = true;
-                }
-            }
             for input in multiplying_inputs(step) {
                 let partner = designer.weigh((input, here(input)?), &mut counts)?;
                 designer.partners.push(partner);
@@ -157,13 +144,12 @@ impl Strata {
         let most_cells = (u64::from(positions.end() - positions.start()) + 1).min(1 << 31);
         let cells =
             (LEAST_CELLS_PER_KEY * keys).max(sampling.grain.into()).next_power_of_two().min(most_cells);
-        let is_scattered = designer.units.are_scattered && design.keeps_keys && !sampling.is_census;
+        let has_cells = !designer.units.are_rows && design.keeps_keys && !sampling.is_census;
         let shares = designer.driver.1.into_iter().zip(&design.cuts);
         Ok(Self {
             input,
             keeps_keys: design.keeps_keys || design.cuts.is_empty(),
-            cells: is_scattered.then_some(cells as u32),
-            is_shuffled: designer.units.are_rows,
+            cells: has_cells.then_some(cells as u32),
             block_rows: design.block_rows,
             shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
             partners: partners.into(),
@@ -335,19 +321,24 @@ impl Designer<'_> {
 
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
-        let Units { most_key_rows, block_rows, are_groups, are_rows, are_scattered, .. } = self.units;
+        let Units { most_key_rows, block_rows, are_groups, are_rows, span_loads, are_scattered, .. } =
+            self.units;
         let LargeKeys { mut hot, mut warm, rows_left } =
             if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
         // Then a key's size is that of its row, and it need not be sought in the other segments.
         let keys_are_rows = rows_left <= 1 && hot.is_empty() && warm.is_empty();
-        // Unlike cells, blocks give every slice its fair number of rows that have no key, and are found with no search.
-        let is_long = segments.iter().map(|(_, rows)| rows.len()).sum::<usize>() > MOST_SEARCHED_ROWS;
-        let prefers_blocks = are_rows || is_long && !self.units.span_loads;
-        let most_key_rows = if are_scattered && prefers_blocks { 0 } else { most_key_rows };
-        let keeps_keys = self.never_splits || are_groups || rows_left.max(1) <= most_key_rows;
-        let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
+        let key_rows = rows_left.max(1);
+        let are_small = key_rows <= most_key_rows;
+        let needs_keys = self.never_splits || are_groups || span_loads && are_small;
+        // Cells are sought in every segment. Blocks take no search, and those of one row split no unique key.
+        let keeps_keys = if are_rows { !are_scattered } else { needs_keys && !keys_are_rows };
+        let usual_rows = match keeps_keys || needs_keys {
+            true => key_rows,
+            false if are_small => key_rows.min(MOST_BLOCK_ROWS).max(block_rows),
+            false => block_rows,
+        };
         // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
-        let block_rows = if are_groups { block_rows } else { usual_rows.min(MOST_BLOCK_ROWS) };
+        let block_rows = if are_groups && keeps_keys { block_rows } else { usual_rows.min(MOST_BLOCK_ROWS) };
         counts[*input].unit_rows =
             if are_groups && !self.never_splits { block_rows } else { usual_rows } as f32;
 
@@ -390,6 +381,8 @@ impl Designer<'_> {
                     .rows_of_each(&Vec::from_iter(hot.iter().copied()))?
                     .into_iter()
                     .for_each(|it| cutter.split(it, Unit::Row));
+            } else if needs_keys {
+                cutter.split(rows.clone(), Unit::Lone);
             } else {
                 cutter.split_all(rows);
             }

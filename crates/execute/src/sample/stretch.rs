@@ -23,7 +23,7 @@ pub struct Stretch {
 pub enum Unit {
     /// It is one key's rows in this segment. They stay together.
     Key,
-    /// It is a row that is a key by itself.
+    /// Each of its rows is a key by itself.
     Lone,
     /// It is cut into blocks.
     Block,
@@ -105,15 +105,20 @@ impl Order {
         self.pieces(stretch) <= (self.grain() / 4).max(1)
     }
 
-    /// Appends the pieces of a stretch that are read with these pairs, in order.
-    pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, out: &mut Vec<Piece>) {
+    /// Seldom fewer than an ordinary stretch has in these pairs, once its holes have cut some in two.
+    pub fn likely_pieces(&self, stretch: &Stretch, pairs: &Range<u32>) -> usize {
+        self.pieces(stretch).div_ceil(self.grain()) as usize * 2 * pairs.len() * 5 / 4
+    }
+
+    /// Gives `each` the pieces of a stretch that are read with these pairs, in order.
+    pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, mut each: impl FnMut(Piece)) {
         let &Stretch { ref rows, class, unit, salt } = stretch;
         let pieces = self.pieces(stretch);
         // Rounded up, in 32 bits after the point, so that the last piece ends with the stretch.
         let length = ((rows.len() as u64) << 32).div_ceil(pieces.into());
         let edge = |piece: u32| rows.start + ((length * u64::from(piece)) >> 32) as u32;
         self.each_due((pieces, self.grain()), (class, salt), pairs, |piece, stratum, place| {
-            out.push((edge(piece)..edge(piece + 1), Draw::new(class, stratum, place, unit.is_split())));
+            each((edge(piece)..edge(piece + 1), Draw::new(class, stratum, place, unit.is_split())));
         });
     }
 
@@ -150,7 +155,9 @@ impl Order {
         mut each: impl FnMut(u32, u32, u32),
     ) {
         let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
-        let (salt, mut due) = (mix(self.seed ^ salt), Vec::new());
+        let (salt, drawn) = (mix(self.seed ^ salt), &self.slices[places.start as usize..places.end as usize]);
+        // A bit and a place for each slice of a stratum, which puts those that are due in order with no sort.
+        let (mut due, mut place_of) = (Vec::<u64>::new(), Vec::new());
         for stratum in 0..pieces.div_ceil(width) {
             let (first, scramble) =
                 (stratum * width, Scramble::new(mix(salt.wrapping_add(stratum.into())), grain));
@@ -164,10 +171,24 @@ impl Order {
                 placed.filter(|(_, place)| places.contains(place)).for_each(add);
                 continue;
             }
-            let placed = places.clone().map(|place| (scramble.of(self.slice_at(place)), place));
-            due.extend(placed.filter(|&(slice, _)| slice < count));
-            due.sort_unstable();
-            due.drain(..).for_each(&mut add);
+            if due.is_empty() {
+                (due, place_of) = (vec![0; grain.div_ceil(u64::BITS) as usize], vec![0; grain as usize]);
+            }
+            for (&slice, place) in drawn.iter().zip(places.clone()) {
+                let slice = scramble.of(slice);
+                due[(slice / u64::BITS) as usize] |= 1 << (slice % u64::BITS);
+                place_of[slice as usize] = place;
+            }
+            for (at, word) in due.iter_mut().enumerate() {
+                let mut bits = std::mem::take(word);
+                while bits != 0 {
+                    let slice = at as u32 * u64::BITS + bits.trailing_zeros();
+                    if slice < count {
+                        add((slice, place_of[slice as usize]));
+                    }
+                    bits &= bits - 1;
+                }
+            }
         }
     }
 
@@ -222,13 +243,16 @@ pub fn mix(value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-/// Appends the parts of some ascending pieces that lie outside the ascending `holes`.
-pub fn without(pieces: impl IntoIterator<Item = Piece>, mut holes: &[Range<u32>], out: &mut Vec<Piece>) {
-    for (Range { mut start, end }, draw) in pieces {
-        if holes.first().is_some_and(|hole| hole.end <= start) {
-            holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
-        }
-        for hole in holes.iter().take_while(|hole| hole.start < end) {
+/// Appends the parts of each piece that lie outside the `holes`. Both must ascend.
+pub fn without<'a>(mut holes: &'a [Range<u32>], out: &'a mut Vec<Piece>) -> impl FnMut(Piece) {
+    #[inline(always)]
+    move |(Range { mut start, end }, draw)| {
+        while let Some(hole) = holes.first().filter(|hole| hole.start < end && start < end) {
+            if hole.end <= start {
+                let is_near = holes.get(1).is_none_or(|next| start < next.end);
+                holes = &holes[if is_near { 1 } else { holes.partition_point(|hole| hole.end <= start) }..];
+                continue;
+            }
             if start < hole.start {
                 out.push((start..hole.start, draw));
             }
@@ -265,7 +289,7 @@ mod tests {
         Order::new(Sampling { seed, partitions: 1, grain, is_census: false }, 0, 4).list(
             stretch,
             &pairs,
-            &mut pieces,
+            |piece| pieces.push(piece),
         );
         pieces
     }
@@ -324,7 +348,8 @@ mod tests {
         fn holes_are_left_out(ends in proptest::collection::vec((0..60_u32, 0..8_u32), 0..9), from in 0..35_u32, to in 35..70_u32) {
             let holes: Vec<_> = ends.iter().map(|&(start, len)| start..start + len).collect();
             let mut left = Vec::new();
-            without([from..35, 35..to].map(|rows| (rows, Draw(0))), &merged(holes.clone()), &mut left);
+            let pieces = [from..35, 35..to].map(|rows| (rows, Draw(0)));
+            pieces.into_iter().for_each(without(&merged(holes.clone()), &mut left));
             let wanted = (from..to).filter(|row| !holes.iter().any(|hole| hole.contains(row)));
             prop_assert!(left.into_iter().flat_map(|(rows, _)| rows).eq(wanted));
         }

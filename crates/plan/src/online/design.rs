@@ -18,14 +18,12 @@ use ballpark_sql::Planned;
 use ballpark_sql::columns::facts::Facts;
 use ballpark_sql::columns::{Inputs, is_strict};
 use ballpark_storage::Span;
-use datafusion::common::Column;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
 use super::measures::{Measure, Sums};
-use super::naming::singles_out_rows;
 use super::scope::Scope;
 use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
 
@@ -37,12 +35,12 @@ const ROUNDED_DOWN: f64 = 1.1;
 const LEAST_SPAN: f64 = 1.0 / 1024.0;
 const MOST_STEPS: i32 = 32;
 
-/// A unit may have one row for so many in a partition. A whole key is far cheaper to read than a block, and the more
-/// so in an aligned join, whose partners would otherwise be sought one by one. That keeps keys at any size of table.
+/// A unit may have one row for so many in a partition. One as long as a key is far cheaper to read than single rows, and
+/// the more so in an aligned join, which seeks a key's partners once for each unit. So there it may be at any size of table.
 const ROWS_PER_KEY_ROW: u64 = 64 << 10;
 const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
 const USUAL_PARTITIONS: u32 = 32;
-pub const KEY_ROWS: RangeInclusive<u64> = 2..=64;
+const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
 /// Too few for a sample of one key to mean much.
 const SMALL_KEY_ROWS: f64 = 256.0;
@@ -55,7 +53,7 @@ pub struct Design {
     steps: BTreeMap<(usize, usize), Vec<Span>>,
     /// Each after the join that brings its parent.
     joins: Vec<Traced>,
-    singles_out_rows: bool,
+    singled_out: Inputs,
 }
 
 /// A join whose partners' sizes can be traced to the rows of one table on its left.
@@ -69,7 +67,7 @@ struct Traced {
 
 impl Design {
     /// Before any fold has renamed the chain's columns.
-    pub fn of(chain: &Chain, sums: &Sums, listed: &[Column], scope: &Scope) -> Self {
+    pub fn of(chain: &Chain, sums: &Sums, singled_out: Inputs, scope: &Scope) -> Self {
         let mut joins = Vec::new();
         trace(chain, chain.driver, &mut joins, scope);
         let traced = joins.iter().fold(1 << chain.driver, |inputs, join| inputs | 1 << join.input);
@@ -89,7 +87,7 @@ impl Design {
             limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
             steps: spans[0].keys().copied().map(of_column).collect(),
             joins,
-            singles_out_rows: singles_out_rows(chain, listed, scope),
+            singled_out,
         }
     }
 
@@ -137,12 +135,12 @@ impl Design {
         for rows in shuffled.into_iter().chain([&recipe.rows]) {
             let (facts, are_groups) = (scope.facts(rows.driver()), groups_are_keys && shuffled.is_none());
             sizings[rows.driver()].units = units(facts, rows, are_groups, recipe.partitions);
+            sizings[rows.driver()].units.are_scattered |= self.singled_out >> rows.driver() & 1 == 1;
         }
         // Two tables may have the same shard keys. Slices of those would each meet only one slice of the other.
         shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
         // A join key's weight is known only from the classes of the rows that come to its owner.
         sizings[recipe.rows.driver()].units.bound_each_row = shuffled.is_some();
-        sizings[recipe.rows.driver()].units.are_scattered |= self.singles_out_rows;
         recipe.sizings = sizings;
         Ok(())
     }

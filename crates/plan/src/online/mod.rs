@@ -150,7 +150,7 @@ fn laid_out(
     scope.joint_predicates.clone_from(&query.block.predicates);
     let joined_rows = sizes::joined_rows(&query.block, &scope);
     let pilot = Pilot::of(&query.block, &scope)?;
-    let listed = naming::listed_columns(&query.block, &query.groups, &query.aggregates);
+    let singled_out = naming::singled_out(&query, &scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
@@ -180,7 +180,8 @@ fn laid_out(
         passing: ranges::expected_rows(chain.driver, &scope)
             / scope.facts(chain.driver).scanned_rows().max(1.0),
     };
-    let design = Design::of(&chain, over_keys.as_ref().map_or(&sums, |outer| &outer.sums), &listed, &scope);
+    let design =
+        Design::of(&chain, over_keys.as_ref().map_or(&sums, |outer| &outer.sums), singled_out, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
     chain.settle_sources(sums.can_be_shuffled() && !chain.has_summary(), &scope);

@@ -1,84 +1,88 @@
-//! Whether a query can single out rows of the tables that it samples, by a lookup or by a list of values.
+//! Whether a query can single out rows of a table, by another table or by a list of values.
 //!
-//! Those may be the first rows in the order in which they are stored, and no segment could tell. So such a query's units are
-//! [scattered](crate::Units::are_scattered), however large its table is.
+//! A load shuffles rows that have no key, and those of one key. No stored value can depend on that order, but a query can: it may
+//! name the ids that a `LIMIT` gave. Such a query's units are [scattered](crate::Units::are_scattered), however large its table is.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use datafusion::common::Column;
+use ballpark_sql::columns::Inputs;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use itertools::Itertools;
 
-use super::chain::{Chain, Shape};
-use super::design::KEY_ROWS;
-use super::flatten::Block;
+use super::by_key::ByKey;
+use super::flatten::{Block, Query};
 use super::scope::Scope;
 
-/// A value of more rows than this has so many of them elsewhere that a few side by side make no difference.
-const MOST_NAMED_ROWS: f64 = 16.0;
+/// A large table has at least so many slices. A choice among fewer values than that cannot put several rare ones in each.
+const FEW_COMBINATIONS: f64 = 1024.0;
 /// Every interval allows for so many units that the sample lacks.
-const FEW_VALUES: usize = 3;
-/// A column is taken to be one to one with the shard key if its values have about as many rows.
-const TWINS: std::ops::Range<f64> = 0.85..1.15;
+const FEW_VALUES: f64 = 3.0;
+/// A pattern, or any other text that is searched, may list a value for so many of its bytes.
+const BYTES_OF_A_VALUE: f64 = 8.0;
 
-/// The columns that a query tests for being one of several values.
-pub fn listed_columns(block: &Block, groups: &[Expr], aggregates: &[AggregateFunction]) -> Vec<Column> {
-    let arguments = aggregates.iter().flat_map(|it| it.params.args.iter().chain(it.params.filter.as_deref()));
-    let mut values = HashMap::<Column, usize>::new();
-    for expr in conditions(block).into_iter().chain(groups).chain(arguments) {
+/// The inputs whose rows it can.
+pub fn singled_out(query: &Query, scope: &Scope) -> Inputs {
+    let calls = query.aggregates.iter().map(|call| &call.params);
+    let mut exprs = expressions(&query.block);
+    exprs.extend(calls.flat_map(|call| call.args.iter().chain(call.filter.as_deref())));
+    exprs.extend(query.groups.iter().chain(query.by_key.iter().flat_map(ByKey::reads)));
+
+    let mut constants = HashMap::new();
+    for expr in &exprs {
         _ = expr.apply(|part| {
-            let tested = match part {
-                Expr::InList(among) => Some((&*among.expr, among.list.len())),
-                Expr::Case(case) => case.expr.as_deref().map(|it| (it, case.when_then_expr.len())),
-                Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) => {
-                    (left.any_column_refs() != right.any_column_refs()).then_some((part, 1))
-                }
-                _ => None,
-            };
-            if let Some((tested, count)) = tested {
-                tested
-                    .column_refs()
-                    .into_iter()
-                    .for_each(|it| *values.entry(it.clone()).or_default() += count);
+            let named = named_values(part);
+            let columns = if named.is_empty() { HashSet::new() } else { part.column_refs() };
+            for (column, &(constant, values)) in columns.into_iter().cartesian_product(&named) {
+                constants.insert((column, constant), values);
             }
             Ok(TreeNodeRecursion::Continue)
         });
     }
-    values.into_iter().filter(|&(_, count)| count > FEW_VALUES).map(|(column, _)| column).collect()
+    let values =
+        constants.into_iter().map(|((column, _), values)| (column, values)).into_grouping_map().sum();
+    let listed = values.into_iter().filter(|&(_, values)| values > FEW_VALUES).map(|(column, _)| column);
+    let joined =
+        exprs.iter().filter(|it| scope.inputs_of(it).count_ones() > 1).flat_map(|it| it.column_refs());
+    let columns: HashSet<_> =
+        joined.chain(listed).filter_map(|it| scope.stored(&it.clone().into())).collect();
+    // Rows that were shuffled together have the same shard key.
+    let columns = columns.into_iter().filter(|&(input, at)| scope.facts(input).table.shard_key != Some(at));
+    let combinations = columns.map(|(input, at)| (input, scope.facts(input).distinct(at).ceil()));
+    let combinations = combinations.into_grouping_map().product().into_iter();
+    combinations
+        .filter(|&(_, count)| count > FEW_COMBINATIONS)
+        .fold(0, |inputs, (input, _)| inputs | 1 << input)
 }
 
-fn conditions(block: &Block) -> Vec<&Expr> {
-    let attached = block.attached.iter().flat_map(|it| it.on.iter().chain(conditions(&it.block)));
+fn expressions(block: &Block) -> Vec<&Expr> {
+    let attached = block.attached.iter().flat_map(|it| {
+        it.on.iter().chain(it.summary.iter().flat_map(ByKey::reads)).chain(expressions(&it.block))
+    });
     block.predicates.iter().chain(attached).collect()
 }
 
-/// Whether a `listed` column, or a lookup's key, names single rows or small shard keys.
-pub fn singles_out_rows(chain: &Chain, listed: &[Column], scope: &Scope) -> bool {
-    let (chains, driver) = (aligned(chain), scope.facts(chain.driver));
-    let is_small = |key: &usize| driver.table_rows() <= *KEY_ROWS.end() as f64 * driver.distinct(*key);
-    let small_key = driver.table.shard_key.filter(is_small);
-    let is_twin_of =
-        |at: usize, key: usize| TWINS.contains(&(driver.local_fan_out(at) / driver.local_fan_out(key)));
-    let names_rows = |column: &Column| {
-        let column = Expr::from(column.clone());
-        let Some((input, at)) = scope.stored(&column).filter(|_| !scope.type_of(&column).is_temporal())
-        else {
-            return false;
-        };
-        let has_few_rows =
-            scope.facts(input).table_rows() <= MOST_NAMED_ROWS * scope.facts(input).distinct(at);
-        match input == chain.driver {
-            true => has_few_rows || small_key.is_some_and(|key| is_twin_of(at, key)),
-            false => has_few_rows && small_key.is_some() && chains.iter().any(|it| it.driver == input),
+/// The constants among an expression's own operands, each with how many values it can name.
+fn named_values(expr: &Expr) -> Vec<(&Expr, f64)> {
+    let mut operands = Vec::new();
+    match expr {
+        Expr::Case(case) => operands.extend(case.when_then_expr.iter().map(|(when, _)| &**when)),
+        _ => {
+            _ = expr.apply_children(|operand| {
+                operands.push(operand);
+                Ok(TreeNodeRecursion::Continue)
+            });
         }
+    }
+    let values = |constant: &Expr| match (expr, constant.as_literal()) {
+        (Expr::InList(_) | Expr::Case(_), _) => 1.0,
+        (Expr::BinaryExpr(BinaryExpr { op: Operator::Eq | Operator::NotEq, .. }), _) => 1.0,
+        (_, Some(value)) if value.data_type().is_nested() => f64::INFINITY,
+        (_, Some(value)) if let Some(Some(text)) = value.try_as_str() => {
+            (text.len() as f64 / BYTES_OF_A_VALUE).max(0.5)
+        }
+        // A range has two ends.
+        _ => 0.5,
     };
-    let lookups = chains.iter().flat_map(|it| &it.links).filter(|link| link.shape != Shape::Aligned);
-    lookups.flat_map(|link| &link.keys).flat_map(|(left, _)| left.column_refs()).chain(listed).any(names_rows)
-}
-
-/// Itself, and all that are aligned with it.
-fn aligned(chain: &Chain) -> Vec<&Chain> {
-    let links = chain.links.iter().filter(|link| link.shape == Shape::Aligned);
-    links.flat_map(|link| aligned(&link.right)).chain([chain]).collect()
+    operands.into_iter().filter(|it| !it.any_column_refs()).map(|it| (it, values(it))).collect()
 }

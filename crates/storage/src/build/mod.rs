@@ -17,13 +17,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{FilterBuilder, take};
+use arrow::compute::take;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::clustering::{Verdicts, are_keys_clustered, is_clustered};
 use crate::format::{Column, Encoding, Footer, Outliers, Runs, Writer};
 use crate::{PartitionId, Position, Segment, SegmentInfo};
 use fan_out::FanOut;
@@ -119,22 +118,10 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
     };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
-    let (counted, verdicts) = (fan_out.counted(&band), judge(&sorted, &band, layout)?);
-    let footer = Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted, verdicts };
+    let footer =
+        Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted: fan_out.counted(&band) };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
-}
-
-/// Rows that have no key have just been shuffled.
-fn judge(sorted: &[ArrayRef], band: &Band, layout: Layout) -> Result<Verdicts> {
-    if layout.shard_key.is_none() {
-        return Ok(Verdicts::of(vec![false; sorted.len() + 1]));
-    }
-    let first_of_each_key = FilterBuilder::new(&band.key_starts.clone().into()).optimize().build();
-    let of_columns = sorted.iter().map(|values| is_clustered(&first_of_each_key.filter(values)?));
-    let positions = Vec::from_iter(band.keys.iter().map(|key| key.position()));
-    let of_keys = are_keys_clustered(&positions, band.keys.iter().map(|key| key.rows), layout.positions());
-    Ok(Verdicts::of(of_columns.chain([of_keys]).collect::<Result<_>>()?))
 }
 
 /// The rows that start a run, and for each column whether it is constant within every run.

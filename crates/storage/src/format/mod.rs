@@ -8,7 +8,7 @@
 //! the pages of each stream | footer | footer length | footer CRC | file CRC | version | "BALLPARK"
 //! ```
 //!
-//! The footer is postcard, and then the [`Verdicts`]. The four numbers after it are little-endian u32. No byte is trusted: whatever a
+//! The footer is postcard, and any bytes at its end are ignored. The four numbers after it are little-endian u32. No byte is trusted: whatever a
 //! file holds, reading it gives values or the transient error `corrupt`.
 
 mod ahead;
@@ -42,7 +42,6 @@ pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
 pub(crate) use text::Strings;
 
-use crate::clustering::Verdicts;
 use crate::keys::Counted;
 use crate::paging::Contents;
 use crate::{Position, SegmentInfo};
@@ -64,15 +63,12 @@ pub(crate) struct Footer {
     pub columns: Vec<Column>,
     pub hot_keys: Vec<Position>,
     pub counted: Counted,
-    #[serde(skip)]
-    pub verdicts: Verdicts,
 }
 
 impl Footer {
     /// Completes the file.
     pub fn write(&self, writer: Writer) -> Result<Bytes> {
-        let mut footer = postcard::to_stdvec(self).map_err(Error::bug)?;
-        footer.extend(self.verdicts.to_bytes());
+        let footer = postcard::to_stdvec(self).map_err(Error::bug)?;
         let mut file = writer.into_bytes()?;
         file.extend(&footer);
         file.extend((footer.len() as u32).to_le_bytes());
@@ -96,9 +92,8 @@ impl Footer {
         let footer = start.map(|start| body[start..].to_vec());
         let footer = footer.filter(|footer| crc32fast::hash(footer) == checksum);
         let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
-        let footer = postcard::take_from_bytes::<Self>(&footer).ok().filter(|(it, _)| it.is_consistent());
-        let (mut footer, verdicts) = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
-        footer.verdicts = Verdicts::from_bytes(verdicts, footer.columns.len());
+        let footer = postcard::from_bytes::<Self>(&footer).ok().filter(Self::is_consistent);
+        let mut footer = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
         footer.info.bytes = file.len() as u64;
         Ok(footer)
     }

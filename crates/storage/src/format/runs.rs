@@ -175,7 +175,10 @@ impl Runs {
             bounds.values.push(rows.start);
             // Page after page, so that the last one is not read twice.
             let last_page = starts.firsts.partition_point(|&start| start < rows.end);
-            let end = self.len().min((last_page * PAGE_VALUES) as u32);
+            let end = match last_page == first as usize / PAGE_VALUES + 1 {
+                true => starts.count_below(&mut cursor, rows.end.into())?,
+                false => self.len().min((last_page * PAGE_VALUES) as u32),
+            };
             cursor.read_range(first + 1..end, &mut bounds, |row| row as u32)?;
             let bounds = &mut bounds.values;
             bounds.truncate(bounds.partition_point(|&start| start < rows.end));

@@ -72,9 +72,10 @@ impl Rows {
         let end = ranges.last().map_or(0, |(rows, _)| rows.end);
         assert!(u64::from(end) <= segment.info().rows, "row {end} is not in the segment");
         let bare = || ranges.iter().map(|(rows, _)| rows.clone());
-        let rows = match bare().map(|rows| rows.len()).sum::<usize>() < SHORT_RANGE * ranges.len() {
-            true => Selection::List(bare().flatten().collect()),
-            false => Selection::Ranges(bare().collect()),
+        let rows = match bare().map(|rows| rows.len()).sum::<usize>() {
+            len if len == ranges.len() => Selection::List(bare().map(|rows| rows.start).collect()),
+            len if len < SHORT_RANGE * ranges.len() => Selection::List(bare().flatten().collect()),
+            _ => Selection::Ranges(bare().collect()),
         };
         let has_labels = ranges.iter().any(|&(_, label)| label != 0);
         let labels = has_labels.then(|| ranges.iter().map(|(rows, label)| (rows.end, *label)).collect());
