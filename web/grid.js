@@ -59,7 +59,9 @@ export class Grid {
     byId('results').classList.toggle('wide', isWide);
     this.view.ariaRowCount = total + 1;
     this.view.classList.toggle('exact', trail.last.state === 'exact');
-    byId('found').textContent = trail.sought && `${count(rows.length, 'row')} found`;
+    const found = trail.sought && `${count(rows.length, 'row')} found`;
+    const picked = trail.isPicked() && rows.length > 1 && 'Sorted by estimates, so the bounds are wider';
+    byId('found').textContent = [found, picked].filter(Boolean).join('. ');
     byId('grid-head').replaceChildren(
       ...layouts.map(({ heading }, column) =>
         Object.assign(heading, {

@@ -45,9 +45,16 @@ export class Trail {
       const isIt = (row) => row.some((cell, at) => matches(cell, at) && `${cell}`.length === sought.length);
       const found = sought ? this.last.rows.filter((row) => row.some(matches)) : this.last.rows;
       const rows = sought ? found.sort((a, b) => isIt(b) - isIt(a)) : found;
-      this.arranged = { rows: this.order ? sorted(rows, this.last.columns, this.order) : rows };
+      const ordered = this.order ? sorted(rows, this.last.columns, this.order) : rows;
+      const allowed = (row) => row.map((cell) => widened(cell, forAllOf(rows.length)));
+      this.arranged = { rows: this.isPicked() ? ordered.map(allowed) : ordered };
     }
     return this.arranged.rows;
+  }
+
+  /** To sort by an estimate brings the luckiest rows into view. */
+  isPicked() {
+    return this.last.state !== 'exact' && this.measures.has(this.order?.column);
   }
 
   seek(text) {
@@ -101,10 +108,26 @@ export class Trail {
   /** One cell at each moment that had it. */
   course(row, column) {
     const key = this.keyOf(row);
+    const times = this.isPicked() ? forAllOf(this.rows.length) : 1;
     return this.moments.flatMap(({ ms, rows }) =>
-      rows.get(key) ? [{ ms, cell: rows.get(key)[column] }] : [],
+      rows.get(key) ? [{ ms, cell: widened(rows.get(key)[column], times) }] : [],
     );
   }
+}
+
+/**
+ * How many times as wide so many 95% intervals must be to hold all at once, and so whichever are picked.
+ * By Bonferroni's and Chernoff's bounds: 1.8 for 20, and 2.3 for 1,000.
+ */
+const forAllOf = (count) => (count > 1 ? Math.sqrt(2 * Math.log(count / 0.05)) / 1.96 : 1);
+
+/** It keeps the cell as it was `stated`, so that none is widened twice. */
+function widened(cell, times) {
+  if (!isEstimate(cell)) return cell;
+  const stated = cell.stated ?? cell;
+  if (times === 1) return stated;
+  const further = (end) => (typeof end === 'number' ? stated.value + times * (end - stated.value) : end);
+  return { ...stated, low: further(stated.low), high: further(stated.high), stated };
 }
 
 /** A part of a value finds rows, but names no group. */

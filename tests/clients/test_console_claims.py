@@ -1,6 +1,7 @@
 """What the console shows is so, and it neither loses nor shares work unasked."""
 
 import re
+from statistics import NormalDist
 
 from conftest import BY_REGION
 from playwright.sync_api import expect
@@ -79,6 +80,28 @@ def test_large_integers_are_sorted_by_all_their_digits(page):
     expect_state(page, "Exact")
     page.get_by_role("columnheader").click()
     expect(page.get_by_role("gridcell")).to_have_text([re.compile(f"0{n}$") for n in (50, 40, 20, 10)])
+
+
+def test_rows_that_are_sorted_by_their_estimates_get_an_allowance(page):
+    stop_early(page)
+    page.get_by_role("columnheader").last.click()
+    expect(page.locator("#found")).to_contain_text("the bounds are wider")
+    # These are a thousand groups whose true values are all 100.
+    values = [NormalDist(100).inv_cdf((group + 0.5) / 1000) for group in range(1000)]
+    update = {
+        "state": "stopped",
+        "columns": [{"name": "lane", "type": "INTEGER"}, {"name": "total", "type": "DOUBLE"}],
+        "estimated": [False, True],
+        "rows": [[group, {"value": it, "low": it - 1.96, "high": it + 1.96}] for group, it in enumerate(values)],
+    }
+    sort_thrice = """async (update) => {
+        const trail = new (await import('./trail.js')).Trail();
+        trail.add(update, 0);
+        return [1, 1, 1].map((column) => (trail.sortBy(column), trail.rows.slice(0, 20)));
+    }"""
+    greatest, least, unsorted = page.evaluate(sort_thrice, update)
+    assert all(cell["low"] < 100 < cell["high"] < cell["low"] + 10 for _, cell in greatest + least)
+    assert unsorted == update["rows"][:20]
 
 
 def test_a_saved_query_is_neither_deleted_nor_shared_unasked(analyst, table):  # noqa: F811

@@ -2,7 +2,7 @@
 
 import pytest
 from estimates import assert_stated, load_orders
-from test_intervals import ROWS, SMALL, ask, assert_honest, stop, uniform
+from test_intervals import ROWS, SMALL, ask, assert_honest, first_estimate, stop, uniform
 
 
 @pytest.mark.parametrize(
@@ -52,6 +52,15 @@ def test_the_mean_of_a_small_group_with_one_large_row_covers(up):
         every, small = (sql.format(function, where) for where in ("", "WHERE customer > 0"))
         assert_stated(cluster, every, 200, small, max_step=1 / 512)
         assert_honest(cluster, every, 200, small, max_step=1 / 512, moment=stop, until=0.05, largest=1)
+
+
+def test_an_outlier_that_has_been_read_widens_no_small_groups_mean(up):
+    cluster = up(SMALL)
+    customer = "CASE WHEN i < 3200 THEN 100 + i // 16 ELSE 0 END::INT"
+    revenue = f"CASE WHEN i = 5000 THEN 1e9 ELSE 100 * {uniform(1)} END"
+    cluster.load("shipments", f"SELECT {customer} AS customer, {revenue} AS revenue {ROWS}")
+    update = first_estimate(cluster, "SELECT customer, AVG(revenue) FROM shipments GROUP BY customer", max_step=1 / 16)
+    assert max(mean["high"] for customer, mean in update["rows"] if customer) < 20_000
 
 
 @pytest.mark.parametrize(

@@ -156,3 +156,22 @@ def test_a_small_group_that_a_wrapper_picks_by_its_key(up, wrapper):
         for _ in range(5):
             [(low, high)] = connection.execute(sql).fetchall()
             assert high - low <= 0.051 * (high + low)
+
+
+def test_every_group_that_a_wrapper_names_is_there(up):
+    cluster = up(SMALL)
+    lane = "CASE WHEN i = 7 THEN 200 ELSE i % 30 END::INT"
+    cluster.load("quotes", f"SELECT {lane} AS lane, (i % 30 = 2 OR i = 1)::INT AS mode, 100 + i % 7 AS price {ROWS}")
+    dataset = "(SELECT lane, mode, AVG(price) AS price FROM quotes GROUP BY lane, mode) AS dataset"
+    with connect(cluster, options="-c ballpark.until=5%") as connection:
+        for test, groups in [
+            ("lane IN (1, 200) AND mode = 0", 2),
+            ("lane IN (3, 4, 5, 6, 200)", 5),
+            ("lane::TEXT = '3' OR lane::TEXT = '200'", 2),
+            ("lane IN (1, 2) AND mode > 0", 2),
+        ] * 3:
+            assert len(connection.execute(f"SELECT price_low FROM {dataset} WHERE {test}").fetchall()) == groups, test
+        pivot = f"SELECT SUM(CASE lane WHEN 200 THEN price_high ELSE 0 END) FROM {dataset}"
+        assert connection.execute(pivot).fetchone()[0] >= 100
+        large = connection.execute(f"SELECT price_low, price_high FROM {dataset} WHERE lane IN (3, 4)").fetchall()
+        assert [low < high for low, high in large] == [True, True]

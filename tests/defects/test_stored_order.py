@@ -101,8 +101,11 @@ def test_a_large_table_with_no_key(up):
     cluster.sql("CREATE TABLE pilot AS SELECT * FROM shipments LIMIT 10000")
     for on in ("p.sent = s.sent", "p.depot = s.depot AND p.trip = s.trip"):
         assert_stated(cluster, f"SELECT COUNT(p.id) FROM shipments s LEFT JOIN pilot p ON {on}", 20, "SELECT 10000")
-    ranges = " OR ".join(f"id > {id - 1} AND id < {id + 1}" for id in first_ids(cluster, 150))
-    assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE {ranges}) FROM shipments", 20, "SELECT 150")
+    cluster.sql("CREATE TABLE audit AS SELECT DISTINCT id // 24 AS customer FROM pilot")
+    export(cluster, "audit")
+    assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE id // 24 IN (SELECT customer FROM audit)", 20)
+    is_listed = f"regexp_matches(id::TEXT, '^({'|'.join(map(str, first_ids(cluster, 200)))})$')"
+    assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE {is_listed}) FROM shipments", 20, "SELECT 200")
     cluster.sql(f"UPDATE shipments SET flag = 1 WHERE id IN {first_ids(cluster, 10000)}")
     assert_stated(cluster, "SELECT COUNT(*) FILTER (WHERE flag = 1) FROM shipments", 200, "SELECT 10000")
 

@@ -15,6 +15,7 @@ mod http;
 mod ipc;
 mod listen;
 mod metrics;
+mod named;
 mod oidc;
 mod picking;
 mod postgres;

@@ -8,11 +8,15 @@ use ballpark_finalize::InView;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
 
-#[derive(Clone, Copy, Debug, Default)]
+use crate::named;
+
+#[derive(Clone, Debug, Default)]
 pub struct Picking {
     pub in_view: InView,
     /// With more rows than this, it leaves some out by their keys.
     by_keys_beyond: Option<usize>,
+    /// A [search](named::search) for each step that names groups.
+    pub searches: Vec<LogicalPlan>,
 }
 
 /// Follows a plan from its scan upward. Columns go by their bare names, so one that only shares a name with an estimate
@@ -53,6 +57,8 @@ impl Picking {
 
 impl Trace {
     fn follow(&mut self, step: &LogicalPlan) -> Result<()> {
+        let search = named::search(step, &|test| !self.is_estimated(test))?;
+        self.picking.searches.extend(search);
         match step {
             LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::Projection(projection) => self.name(&projection.expr, 0, step),

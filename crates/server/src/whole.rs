@@ -156,16 +156,28 @@ impl Gateway {
             let now = self.coordinator.now_of(&wrapper.subquery, &last, caller)?;
             let clock = caller.clock.clone();
             let plan = self.coordinator.plan_aside(caller, move || around.plan(given, now, clock)).await?;
-            let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
-            let rows = self
-                .coordinator
-                .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
-                .await?;
+            let compute = async |plan: ExactPlan| {
+                let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
+                self.coordinator
+                    .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
+                    .await
+            };
+            let mut lacks_a_group = false;
+            for logical in if last.state == State::Stopped { &picking.searches[..] } else { &[] } {
+                let (schema, logical) = (logical.schema().inner().clone(), logical.clone());
+                lacks_a_group |= match compute(ExactPlan { schema, logical, ..plan.clone() }).await {
+                    // The wrapper itself may never put a test to the key on which it fails.
+                    Err(error) if error.is_of_a_value() => true,
+                    found => found?.columns().iter().any(|is_it| is_it.as_boolean().true_count() == 0),
+                };
+            }
+            let rows = compute(plan.clone()).await?;
             // Of no rows, an aggregate makes NULLs. The groups that it wants may be ones that the sample has not met.
             let has_nothing = rows.columns().iter().any(|column| column.null_count() == column.len());
             match last.state == State::Stopped && picking.is_by_keys(last.answer.groups) {
                 true if last.answer.groups > asked.largest.count() => asked.largest = Largest::ALL,
                 true if has_nothing => asked.until = None,
+                _ if lacks_a_group => asked.until = None,
                 _ => break (last, plan, rows),
             }
         };
