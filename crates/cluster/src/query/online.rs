@@ -248,8 +248,14 @@ impl<'a> Online<'a> {
             .filter(|of| !of.is_of_outliers)
             .partition(|of| of.source == Source::Shuffled);
         let sampled = shuffled.into_iter().map(|lookup| &lookup.rows).chain([&recipe.rows]);
-        for input in sampled.flat_map(|rows| rows.aligned_inputs()) {
-            self.set_read(input, counts[input].covered);
+        // Aligned partners are sought as their driver's rows come, and so are as far as it is.
+        for rows in sampled {
+            let (done, all) =
+                (u128::from(counts[rows.driver()].covered), u128::from(self.rows[rows.driver()]));
+            for input in rows.aligned_inputs() {
+                let whole = u128::from(self.rows[input]);
+                self.set_read(input, (whole * done).checked_div(all).unwrap_or(whole) as u64);
+            }
         }
         for lookup in whole {
             self.read_whole(&lookup.rows.aligned_inputs());

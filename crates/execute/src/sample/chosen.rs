@@ -1,17 +1,12 @@
-//! The rows of the driver that one visit to a pair is for, and how many of each input's rows it has then done.
+//! The rows of the driver that one visit to a pair is for.
 //!
-//! A [focused](super::focus) query visits a pair several times, for different values. Each row must count toward
-//! its input's fraction exactly once. A row of the driver counts when its value is due. A partner may serve rows
-//! of several values, and counts with the first visit that is for any row at its position, or else with the last.
-
-use std::cell::RefCell;
-use std::sync::Arc;
+//! A [focused](super::focus) query visits a pair several times, for different values. A row counts toward its input's
+//! fraction when its value is due.
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::Result;
-use ballpark_storage::{Position, Rows};
-use hashbrown::HashSet;
+use ballpark_storage::Rows;
 
 use super::focus::{Focus, numbers};
 use crate::texts::{self, Texts, Verdicts};
@@ -19,26 +14,30 @@ use crate::texts::{self, Texts, Verdicts};
 /// Which values of the focus column a visit is for. It is the same for a pair in every partition.
 pub struct Choice {
     focus: Focus,
-    /// Absent on the last visit, which is for all that are not done.
-    due: Option<Listed>,
-    /// By earlier visits.
-    done: Option<Listed>,
-    /// For each kind of [`Values`].
-    verdicts: [Verdicts; 3],
+    listed: Option<Listed>,
+    /// The last visit is for all values but those that earlier ones have done, which are then the ones listed.
+    is_negated: bool,
+    verdicts: Verdicts,
 }
 
 impl Choice {
     pub fn new(focus: Focus, due: Option<&[i64]>, done: &[i64]) -> Self {
-        Self { focus, due: due.and_then(Listed::new), done: Listed::new(done), verdicts: Default::default() }
+        Self {
+            focus,
+            listed: Listed::new(due.unwrap_or(done)),
+            is_negated: due.is_none(),
+            verdicts: Verdicts::default(),
+        }
     }
 
-    fn among(&self, rows: &Rows, values: Values, texts: Option<&Texts>) -> Result<Rows> {
-        let (Focus { column, is_text, .. }, is_negated) = (self.focus, values == Values::NotDone);
-        match if values == Values::Due { &self.due } else { &self.done } {
+    /// Those of these rows that the visit is for.
+    pub fn narrow(&self, rows: &Rows, texts: Option<&Texts>) -> Result<Rows> {
+        let (Focus { column, is_text, .. }, is_negated) = (self.focus, self.is_negated);
+        match &self.listed {
             None if is_negated => Ok(rows.clone()),
             None => Ok(Rows::new()),
             Some(listed) if is_text => {
-                let known = texts.map(|texts| (texts, &self.verdicts[values as usize]));
+                let known = texts.map(|texts| (texts, &self.verdicts));
                 texts::matching(rows, column, known, |strings| {
                     listed.each(&strings).map(|it| if is_negated { !&it } else { it })
                 })
@@ -48,52 +47,6 @@ impl Choice {
                 rows.passing(column, move |value| has(value) != is_negated, is_negated)
             }
         }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Values {
-    Due,
-    Done,
-    NotDone,
-}
-
-/// One visit.
-pub struct Chosen {
-    choice: Arc<Choice>,
-    /// Of the rows that were due, and of those that were done. Absent if there are no partners to count.
-    met: Option<RefCell<[Vec<Position>; 2]>>,
-}
-
-impl Chosen {
-    pub fn new(choice: Arc<Choice>, has_partners: bool) -> Self {
-        Self { choice, met: has_partners.then(RefCell::default) }
-    }
-
-    pub fn is_last(&self) -> bool {
-        self.choice.due.is_none()
-    }
-
-    /// Those of these rows that the visit is for.
-    pub fn narrow(&self, rows: &Rows, texts: Option<&Texts>) -> Result<Rows> {
-        let due =
-            self.choice.among(rows, if self.is_last() { Values::NotDone } else { Values::Due }, texts)?;
-        let Some(met) = &self.met else { return Ok(due) };
-        let ([met_due, met_done], due) = (&mut *met.borrow_mut(), due.with_runs()?);
-        if !self.is_last() {
-            met_due.extend(due.key_runs(&[])?.firsts.positions()?);
-        }
-        met_done.extend(self.choice.among(rows, Values::Done, texts)?.key_runs(&[])?.firsts.positions()?);
-        Ok(due)
-    }
-
-    /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done.
-    pub fn count_partners(&self, partners: &Rows) -> Result<u64> {
-        let Some(met) = self.met.as_ref().filter(|_| !partners.is_empty()) else { return Ok(0) };
-        let [due, done] =
-            met.borrow().each_ref().map(|met| HashSet::<Position>::from_iter(met.iter().copied()));
-        let is_counted = |at: &&Position| (self.is_last() || due.contains(*at)) && !done.contains(*at);
-        Ok(partners.positions()?.iter().filter(is_counted).count() as u64)
     }
 }
 

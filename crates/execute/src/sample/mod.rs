@@ -30,9 +30,7 @@ use ballpark_storage::{Position, Segment};
 use itertools::Itertools;
 
 pub use self::batch::Batch;
-use self::batch::Cells;
 use self::chosen::Choice;
-pub use self::chosen::Chosen;
 pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer, digest};
@@ -89,7 +87,7 @@ impl Itinerary {
     pub fn each_batch(&self, sample: &Sample, mut read: impl FnMut(&Batch) -> Result<()>) -> Result<()> {
         let Sample { strata, order, .. } = sample;
         let mut read = |mut batch: Batch, choice: &Option<Arc<Choice>>| {
-            batch.chosen = choice.as_ref().map(|it| Chosen::new(it.clone(), batch.counts_partners()));
+            batch.chosen.clone_from(choice);
             read(&batch)
         };
         for (pairs, choice) in &self.visits {
@@ -100,14 +98,9 @@ impl Itinerary {
                 pairs.clone().step_by(most as usize).map(move |at| at..pairs.end.min(at.saturating_add(most)))
             };
             if let Some(cells) = strata.cells {
-                let partners = strata.partner_rows.iter().map(|&(_, rows)| rows as usize);
-                for pairs in batches(strata.shares.iter().map(|it| it.rows.len()).chain(partners).sum()) {
-                    let mut batch = sample.by_cells(cells, pairs, self.is_labelled)?;
-                    if choice.is_some() && batch.counts_partners() {
-                        batch
-                            .count_last_beside(strata.shares.iter().map(|it| (&*it.segment, &it.away[..])))?;
-                    }
-                    read(batch, choice)?;
+                let rows: usize = strata.shares.iter().map(|it| it.rows.len()).sum();
+                for pairs in batches(rows + strata.partner_rows) {
+                    read(sample.by_cells(cells, pairs, self.is_labelled)?, choice)?;
                 }
                 continue;
             }
@@ -183,7 +176,6 @@ impl Sample {
         }
         // Outliers and hot keys come after the long runs, so that they are read from their pinned copies.
         (0..shares.len()).for_each(|at| self.cover_stretches(at, &(pair..pair + 1), &mut batch));
-        batch.cover_partners_at_home()?;
         Ok(batch)
     }
 
@@ -197,29 +189,19 @@ impl Sample {
             draws.push(draw);
         });
         let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
-        batch.cells = Cells { starts, more };
         for share in shares.iter().filter(|share| share.away.first() != Some(&share.rows)) {
-            let found = batch.cells.rows_of_each(&share.segment)?.into_iter().zip(draws.iter().copied());
+            let found = share.segment.rows_from_each(&starts, more)?.into_iter().zip(draws.iter().copied());
             let mut pieces = Vec::new();
             found.filter(|(rows, _)| !rows.is_empty()).for_each(without(&share.away, &mut pieces));
             batch.cover(*input, &share.segment, pieces);
         }
         (0..shares.len()).for_each(|at| self.cover_stretches(at, &pairs, &mut batch));
-        batch.cover_partners_at_home()?;
         Ok(batch)
     }
 
-    /// Partners are sought by key, and some of them with every pair. So each pair counts for an equal share of them.
     fn by_blocks(&self, share: usize, pairs: Range<u32>, is_labelled: bool) -> Batch {
-        let Strata { partners, partner_rows, .. } = &self.strata;
-        let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
+        let mut batch = Batch::new(self.strata.partners.clone(), Vec::new(), is_labelled);
         self.cover_stretches(share, &pairs, &mut batch);
-        if share == 0 {
-            let until = |rows: u64, pair: u32| rows * u64::from(pair) / u64::from(self.sampling.pairs());
-            let done =
-                |&(input, rows): &(usize, u64)| (input, until(rows, pairs.end) - until(rows, pairs.start));
-            batch.sought = partner_rows.iter().map(done).collect();
-        }
         batch
     }
 

@@ -48,8 +48,8 @@ pub struct Strata {
     pub(super) block_rows: u32,
     pub(super) shares: Vec<Share>,
     pub(super) partners: Partners,
-    /// For each of those, its input and its rows in this partition.
-    pub(super) partner_rows: Vec<(usize, u64)>,
+    /// Their rows in this partition.
+    pub(super) partner_rows: usize,
     /// For each input, how large its ordinary units and keys are.
     pub counts: Vec<Counts>,
 }
@@ -112,11 +112,11 @@ impl Strata {
             here.map(|it| Ok((it.clone(), it.rows_of_slice(&positions)?))).collect::<Result<Vec<_>>>()
         };
         let (input, aligned) = (step.driver(), &step.aligned_inputs()[1..]);
-        let (mut partners, mut partner_rows) = (Vec::new(), Vec::new());
+        let (mut partners, mut partner_rows) = (Vec::new(), 0);
         for &input in aligned {
             for (segment, rows) in here(input)? {
                 partners.push((input, segment));
-                partner_rows.push((input, rows.len() as u64));
+                partner_rows += rows.len();
             }
         }
         let recipe = sizer.program.recipe();
