@@ -98,6 +98,7 @@ def test_a_large_table_with_no_key(up):
     cluster = up(SMALL)
     columns = "i::INT AS id, 0::INT AS flag, (i % 5000)::INT AS depot, (i // 5000)::INT AS trip, epoch_ms(i) AS sent"
     cluster.load("shipments", f"SELECT {columns} FROM range(17000000) AS rows(i)")
+    cluster.check("SELECT depot, SUM(id), COUNT(*) FROM shipments WHERE trip % 3 = 0 GROUP BY 1")
     cluster.sql("CREATE TABLE pilot AS SELECT * FROM shipments LIMIT 10000")
     for on in ("p.sent = s.sent", "p.depot = s.depot AND p.trip = s.trip"):
         assert_stated(cluster, f"SELECT COUNT(p.id) FROM shipments s LEFT JOIN pilot p ON {on}", 20, "SELECT 10000")

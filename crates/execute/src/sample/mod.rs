@@ -172,6 +172,7 @@ impl Sample {
                     |part| (edge(part)..edge(part + 1), Draw::new(Class::ORDINARY, part, place, false));
                 (0..parts).map(piece).for_each(without(&share.away, &mut pieces));
             }
+            pieces.sort_by_key(|(rows, _)| rows.start);
             batch.cover(self.strata.input, &share.segment, pieces);
         }
         // Outliers and hot keys come after the long runs, so that they are read from their pinned copies.
