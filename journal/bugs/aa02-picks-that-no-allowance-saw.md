@@ -15,6 +15,9 @@ A model tester of this fix found that a pivot, and a `LIMIT` in the order of key
 The console's grid picks too, when it is sorted by an estimate: of 1,000 equal groups, the first 25 all miss. The query may have ended by then, so the console widens the bounds itself, until they
 hold all at once. That is 1.8 times for 20 rows and 2.3 for 1,000. To resume the query for new bounds was dropped, since a click on a heading would start a cancelled query again.
 
+A model tester of the console found that its second screen covered 83%, and its chart of 40 rows 87% (AD05). Rows past `in_view` are doubted in bands, each ending four times further down,
+until the first twentieth of the groups is passed. Below that, luck is within an ordinary interval.
+
 To widen every leading row whether or not it is cut was dropped: it would cost programs that read them all.
 
 **The tests** are in `tests/defects/test_picked_rows.py`, and that of the grid in `tests/clients/test_console_claims.py`.

@@ -13,7 +13,7 @@ import psycopg
 import pytest
 from estimates import assert_held, assert_stated, load_orders
 from harness import BINARY, holds
-from test_intervals import ROWS, SMALL, stop, uniform
+from test_intervals import ROWS, SMALL, ask, stop, uniform
 
 
 def connect(cluster, **options):
@@ -137,6 +137,16 @@ def test_the_rows_that_a_notebook_draws_cover(up, total):
             drawn = update._repr_html_().count("<tr>") - 1
             held += [holds(vars(cell), truths[lane]) for lane, cell in update.rows[:drawn]]
     assert_held(held)
+
+
+def test_the_rows_just_past_those_in_view_cover(up):
+    cluster = up(SMALL)
+    cluster.load("quotes", f"SELECT (hash(i) % 1000)::INT AS lane, 470 + 60 * {uniform(1)} AS price {ROWS}")
+    for total in ("SUM(price)", "SUM(price) / SUM(SUM(price)) OVER ()"):
+        sql = f"SELECT lane, {total} FROM quotes GROUP BY lane ORDER BY 2 DESC"
+        truths = dict(cluster.duckdb.execute(sql).fetchall())
+        updates = ask(cluster, sql, 20, in_view=10)
+        assert_held([holds(cell, truths[lane]) for update in updates for lane, cell in update["rows"][10:20]])
 
 
 @pytest.mark.parametrize(

@@ -312,7 +312,8 @@ impl Finish {
         let mut confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
         // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway. And the
         // rows in view were picked from those that are sent.
-        for first in [unnamed, in_view.first_of(unnamed)].into_iter().dedup().filter(|&it| it < shown.len()) {
+        let firsts = in_view.firsts_of(unnamed, count, confidence);
+        for first in firsts.into_iter().chain([unnamed]).rev().filter(|&it| it < shown.len()) {
             let anyway = &shown[..first];
             let theirs = luck::confidences(&view, estimator, anyway, (anyway, &passing), confidence)?;
             for (confidence, group) in confidences[shown.len()..].iter_mut().zip(&largest) {

@@ -42,6 +42,9 @@ const CLEAR_LEAD: f64 = 1.5;
 /// once for each of its rivals. With few rivals, this makes its interval at most 1.7 times as wide.
 const MOST_RUNS_FOR_A_PICK: f64 = 50.0;
 
+/// Rows beyond those in view are doubted in bands, each of which ends so many times further down.
+const SCROLLED: usize = 4;
+
 /// How groups are picked by a number.
 #[derive(Clone, Copy, Debug)]
 pub enum By {
@@ -87,9 +90,13 @@ pub enum InView {
 }
 
 impl InView {
-    /// Of so many rows that are sent, how many come first and must hold by themselves.
-    pub(crate) fn first_of(self, rows: usize) -> usize {
-        if let Self::First(first) = self { first.min(rows) } else { rows }
+    /// Of so many `rows` that are sent, each count of the first that must hold by themselves, in ascending order. A reader
+    /// may scroll on, and the next rows are nearly as lucky: of 1,000 equal `groups`, the first 25 all lie too high.
+    pub(crate) fn firsts_of(self, rows: usize, groups: usize, confidence: f64) -> Vec<usize> {
+        let Self::First(first) = self else { return Vec::new() };
+        let is_lucky = |count: usize| 0 < count && (count as f64) < (1.0 - confidence) * groups as f64;
+        let counts = std::iter::successors(Some(first), |&count| is_lucky(count).then(|| count * SCROLLED));
+        counts.take_while(|&count| count < rows).collect()
     }
 
     /// How much less often every interval may miss, among so many rows.

@@ -388,10 +388,10 @@ impl Relation {
         Ok(())
     }
 
-    /// Notes that so many of its ordered rows are `sent`, of which the `first` may be all that are seen.
-    pub fn note_in_view(&mut self, first: usize, sent: usize) -> Planned<()> {
-        self.note_shown(0..first, 0..first)?;
-        self.note_shown(0..sent, first..sent)
+    /// Notes that so many of its ordered rows are `sent`, of which any of these `firsts` may be all that are seen.
+    pub fn note_in_view(&mut self, firsts: &[usize], sent: usize) -> Planned<()> {
+        let mut bands = [&[0], firsts, &[sent]].concat().into_iter().tuple_windows();
+        bands.try_for_each(|(start, end)| self.note_shown(0..end, start..end))
     }
 
     /// Its rows' sizes, as estimates whose half-widths squared are so many times themselves.
