@@ -29,3 +29,12 @@ unless they are more days than the gap has. That also ends the holds at a short 
 is the very table for which an admin sets a retention, and that expiry must run unasked. Wrong dates give the same bytes.
 
 A restore confirmed a jump whose earlier rows were away (LC01), since a backup has only the day. Now a `newest_day` that precedes all of a table's rows confirms none of them.
+
+**What a model tester of the core found next.**
+
+| | Cause | Fix |
+|---|---|---|
+| RD09: rows of 1970 and 2000 let a stray through | The usual gap came from whatever days the table had | It comes from the days that the reckoning has passed, and a long gap is usual only if most are |
+| RD07: a stray was not held while the real rows were away | The gap from the reckoning to the first row counted only if a jump was held | It always counts. That covers LC01 too, whose own rule is gone. |
+| RD06: an undone load left a jump confirmed | The reckoning was put back only if an expiry had followed | It is put back whenever the load may have led it on |
+| RD08: an undo brought back rows that were due anyway | An expiry was made again whole, or not at all | It is counted from the last day that remains, as far as the segments' statistics show that |

@@ -183,3 +183,41 @@ def test_RB03_a_replacement_can_be_undone_though_one_of_its_rows_has_expired(clu
     eventually(lambda: ids(cluster, "replaced") == [*range(20, 30)])
     cluster.run("undo", "replaced", "wrong")
     assert ids(cluster, "replaced") == [*range(30)]
+
+
+def test_RD06_an_undone_replacement_confirms_no_jump(cluster):
+    with_retention(cluster, "unbridged")
+    cluster.load("unbridged", DAYS.format(55, 56))
+    eventually(lambda: jump(cluster, "unbridged"))
+    cluster.load("unbridged", DAYS.format(30, 56), "--replace --load-id wrong")
+    eventually(lambda: not jump(cluster, "unbridged"))
+    cluster.run("undo", "unbridged", "wrong")
+    assert jump(cluster, "unbridged") and ids(cluster, "unbridged") == [*range(30), 55]
+
+
+def test_RD07_a_stray_row_is_held_though_the_rows_before_it_are_away(cluster):
+    with_retention(cluster, "away")
+    cluster.load("away", DAYS.format(-1, 0))
+    eventually(lambda: -1 not in ids(cluster, "away"))
+    cluster.load("away", DAYS.format(700, 701), "--replace")
+    eventually(lambda: jump(cluster, "away"))
+    cluster.load("away", DAYS.format(-1, 30))
+    eventually(lambda: -1 not in ids(cluster, "away"))
+    assert ids(cluster, "away") == [*range(30), 700]
+
+
+def test_RD08_an_undo_brings_back_only_what_expired_because_of_its_load(cluster):
+    cluster.load("recounted", DAYS.format(0, 100), "--time-column day")
+    cluster.load("recounted", DAYS.format(100, 101), "--load-id last")
+    cluster.sql("ALTER TABLE recounted SET (retention = '9 days')")
+    eventually(lambda: ids(cluster, "recounted")[0] == 91)
+    cluster.sql("ALTER TABLE recounted SET (retention = NULL)")
+    cluster.run("undo", "recounted", "last")
+    assert ids(cluster, "recounted") == [*range(90, 100)]
+
+
+def test_RD09_ancient_rows_are_no_precedent_for_a_jump(cluster):
+    with_retention(cluster, "ancient")
+    cluster.sql("INSERT INTO ancient VALUES (700, '2021-12-01'), (-1, '1970-01-01'), (-1, '2000-01-01')")
+    eventually(lambda: -1 not in ids(cluster, "ancient"))
+    assert ids(cluster, "ancient") == [*range(30), 700]

@@ -8,8 +8,6 @@ use itertools::Itertools;
 
 /// No shorter gap is unusual, unless it is longer than the retention itself.
 const WEEK: i64 = 7;
-/// How many of the gaps that have been passed show the table's pace.
-const GAPS_RECALLED: usize = 32;
 
 /// The longest gap that needs no precedent.
 pub(super) fn free_gap(days_kept: i64) -> i64 {
@@ -33,22 +31,31 @@ pub(super) fn first_day(days: &[(i64, i64)], days_kept: i64) -> Option<i64> {
     days.last().map(|(day, _)| *day)
 }
 
+/// The reckoning that has come by all of these days.
+pub(super) fn through(days: impl Iterator<Item = i64>) -> Option<Reckoning> {
+    days.map(|day| Reckoning { day, ..Reckoning::default() }).reduce(|so_far, next| so_far.moved_to(next.day))
+}
+
+/// Only the gaps that the reckoning itself has passed are precedents. Rows that come or go behind it are none.
+fn usual_gap(reckoning: &Reckoning) -> i64 {
+    let days = reckoning.earlier.iter().chain([&reckoning.day]);
+    let gaps = days.tuple_windows().map(|(earlier, later)| later - earlier).sorted().collect_vec();
+    let Some(median) = gaps.get(gaps.len().saturating_sub(1) / 2) else { return 0 };
+    // The longest may itself have been a jump. Weekends are usual if they recur, and longer gaps only if most are such.
+    gaps[gaps.len().saturating_sub(2)].min(*median.max(&(WEEK / 2)))
+}
+
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
 pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
-    let start = days.partition_point(|day| *day <= from.day).saturating_sub(1);
-    let Some(&first) = days.get(start) else { return from.clone() };
+    let (passed, ahead) = days.split_at(days.partition_point(|day| *day <= from.day));
     // Deleting the rows before a jump, as to load them again, does not confirm it.
-    if from.jumped_to.is_some() && first - from.day > free_gap(days_kept) {
-        return Reckoning { jumped_to: days.last().copied(), ..from.clone() };
+    let mut reached = passed.last().map_or(from.moved_to(from.day), |day| from.moved_to(*day));
+    if from.earlier.is_empty() {
+        reached = through(passed.iter().copied()).unwrap_or(reached);
     }
-    let expired = from.earlier.iter().filter(|day| **day < days[0]);
-    let gaps = expired.chain(&days[..=start]).rev().tuple_windows().map(|(later, earlier)| later - earlier);
-    let gaps = gaps.take(GAPS_RECALLED).sorted().collect_vec();
-    // The longest may itself have been a jump.
-    let usual = gaps.get(gaps.len().saturating_sub(2)).copied().unwrap_or(0);
-    let mut reached = from.moved_to(first);
-    for &day in &days[start + 1..] {
-        if day - reached.day > free_gap(days_kept).max(2 * usual) {
+    let longest = free_gap(days_kept).max(2 * usual_gap(&reached));
+    for &day in ahead {
+        if day - reached.day > longest {
             return Reckoning { jumped_to: days.last().copied(), ..reached };
         }
         reached = reached.moved_to(day);
@@ -101,5 +108,8 @@ mod tests {
         assert_eq!(followed(30, [28, 29, 30, 35], 2), (30, Some(35)));
         assert_eq!(followed(30, (1..=30).chain((60..=3000).step_by(30)), 90), (30, Some(3000)));
         assert_eq!(followed(30, [30, 700], 90), (30, Some(700)));
+        assert_eq!(followed(30, [700], 90), (30, Some(700)));
+        assert_eq!(followed(30, [-9000, -4000, 28, 29, 30, 700], 90), (30, Some(700)));
+        assert_eq!(follow(&through(1..=30).unwrap(), &[-9000, -4000, 30, 700], 90).day, 30);
     }
 }

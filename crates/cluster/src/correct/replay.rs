@@ -7,7 +7,7 @@
 //! An UPDATE to `random()` cannot be made again. So it puts the rows that it changes in segments of their own, and counts as
 //! a deletion of those rows and a load of these segments.
 //!
-//! An expiry is made again only if the table has a row of the day that it counted back from, even without the load.
+//! An expiry is made again from an earlier day, if only the load had, or led to, the day that it counted back from.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -110,6 +110,8 @@ pub(super) struct Without<'a> {
     /// The table then, if the next revision was a load that added columns. Those stay.
     pub narrower: Option<Arc<Table>>,
     pub others: &'a [Arc<Revision>],
+    /// The versions of the expiries to whose days only undone loads have led, each with the day from before those.
+    pub unfounded: &'a HashMap<u64, i64>,
 }
 
 impl Coordinator {
@@ -117,7 +119,7 @@ impl Coordinator {
     pub(super) async fn replay<'a>(
         &'a self,
         replay: &mut Replay<'a>,
-        Without { load, start, before, narrower, others }: Without<'_>,
+        Without { load, start, before, narrower, others, unfounded }: Without<'_>,
         table: &Table,
         history: &History,
         now: &Arc<Snapshot>,
@@ -141,15 +143,17 @@ impl Coordinator {
         let own = self.with_segments(table, &last_seen(&load.loaded, history)?, now).await;
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
-        for (revision, rewrite) in waiting.iter().zip(rewrites) {
+        for (revision, mut rewrite) in waiting.iter().zip(rewrites) {
             let counted_from = counted_from(revision);
-            let stands = match counted_from {
-                Some(day) => {
-                    self.has_row_of(&self.with_segments(table, &replay.segments, now).await, day, now).await?
+            if let Some(day) = counted_from {
+                let rest = self.with_segments(table, &replay.segments, now).await;
+                let latest = unfounded.get(&revision.version).copied();
+                if latest.is_some() || !self.has_row_of(&rest, day, now).await? {
+                    let recounted = self.recounted(revision, &rest, latest.unwrap_or(day)).await?;
+                    rewrite = recounted.map(|rewrite| Recorded { rewrite, apart: None });
                 }
-                None => true,
-            };
-            if let Some(Recorded { rewrite, apart }) = rewrite.filter(|_| stands) {
+            }
+            if let Some(Recorded { rewrite, apart }) = rewrite {
                 // Columns may have been renamed since.
                 let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
                 let (mut matches, delivery) =

@@ -17,6 +17,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, date32_to_datetime};
 use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
+use ballpark_plan::Rewrite;
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentId;
 use parking_lot::Mutex;
@@ -78,6 +79,12 @@ impl Expiry {
         Some(Self { retention, column: quoted(column.name()), today, known, unsure })
     }
 
+    /// The condition of the rows that are due, counting back from that day.
+    fn due_on(&self, day: i64) -> Option<String> {
+        let Self { column, retention, .. } = self;
+        Some(format!("{column} < CAST({} - INTERVAL '{retention}' AS DATE)", date_literal(day)?))
+    }
+
     /// Roughly, and 0 for a spelling that only the planner knows.
     fn days_kept(&self) -> i64 {
         let kept = parse_interval_month_day_nano(&self.retention).unwrap_or_default();
@@ -112,11 +119,9 @@ impl Coordinator {
                 let mut its = found.0.lock().get(&table.id).cloned().unwrap_or_default();
                 let day = self.reckon(&snapshot, table, &expiry, &mut its).await;
                 found.0.lock().insert(table.id, its);
-                let Some((day, newest)) = day?.and_then(|day| Some((day, date_literal(day)?))) else {
+                let Some((day, condition)) = day?.and_then(|day| Some((day, expiry.due_on(day)?))) else {
                     return Ok(0);
                 };
-                let Expiry { column, retention, .. } = &expiry;
-                let condition = format!("{column} < CAST({newest} - INTERVAL '{retention}' AS DATE)");
                 let plan = self.plan_deletion(&table.name, Some(&condition)).await?;
                 self.correct(&plan, Besides { expired: Some((expiry, day)), ..Besides::default() }).await
             };
@@ -145,10 +150,10 @@ impl Coordinator {
         let kept = snapshot.reckonings.get(&table.id);
         let last = match kept {
             Some(kept) => kept.clone(),
-            None => Reckoning {
-                day: self.earliest_newest_day(table, expiry).await?.unwrap_or(newest),
-                ..Reckoning::default()
-            },
+            None => self
+                .first_reckoning(table, expiry)
+                .await?
+                .unwrap_or(Reckoning { day: newest, ..Reckoning::default() }),
         };
         let has_same_jump = |was: &Reckoning| *was == last && last.jumped_to == Some(newest);
         let reckoning = match &found.followed {
@@ -173,17 +178,25 @@ impl Coordinator {
                     "its newest day has jumped, so its retention holds rows back; see `ballpark status`"
                 );
             }
-            let is_current = |history: &History| match history.latest().reckonings.get(&table.id) == kept {
-                true => Ok(()),
-                false => Err(Error::transient("conflict", "its retention was changed meanwhile")),
+            let is_new_undo = |it: &Arc<Revision>| it.version > snapshot.version && it.undone_load.is_some();
+            let is_current = |history: &History| {
+                if history.latest().reckonings.get(&table.id) != kept
+                    || history.revisions(table.id).1.iter().any(is_new_undo)
+                {
+                    return Err(Error::transient(
+                        "conflict",
+                        "its retention was changed, or a load undone, meanwhile",
+                    ));
+                }
+                Ok(())
             };
             self.catalog.commit_if(Change::Reckon { table_id: table.id, reckoning }, is_current).await?;
         }
         Ok(Some(day))
     }
 
-    /// The table's newest day as far back as the history goes, so that a jump is noticed though it came before the first pass.
-    async fn earliest_newest_day(&self, table: &Table, expiry: &Expiry) -> Result<Option<i64>> {
+    /// It begins as far back as the history goes, so that a jump is noticed though it came before the first pass.
+    async fn first_reckoning(&self, table: &Table, expiry: &Expiry) -> Result<Option<Reckoning>> {
         let (oldest, revisions) = self.catalog.referenced().revisions(table.id);
         for version in
             [oldest.version].into_iter().chain(revisions.iter().map(|it| it.version)).collect::<Vec<_>>()
@@ -194,7 +207,8 @@ impl Coordinator {
                 && expiry.known.is_some()
             {
                 let days = self.days_with_rows(&snapshot, then, &expiry, None).await?;
-                return Ok(jumps::first_day(&days, expiry.days_kept()));
+                let first = jumps::first_day(&days, expiry.days_kept());
+                return Ok(jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= first)));
             }
         }
         Ok(None)
@@ -234,25 +248,50 @@ impl Coordinator {
         Ok(days.zip(counts).collect())
     }
 
-    /// The reckoning from before a load, if only the load's days may have led that on to the day of a later expiry.
+    /// The reckoning from before a load, if the load's days may have led that on to this `day`.
+    pub(super) async fn led_on_from(
+        &self,
+        load: &Revision,
+        day: i64,
+        history: &History,
+    ) -> Option<Reckoning> {
+        let before = self.catalog.at(load.version - 1).await.ok()?;
+        let table = before.tables.values().find(|table| table.id == load.table_id)?;
+        let first = || jumps::through(Expiry::under(String::new(), table, day - 1)?.known.into_iter());
+        let from = before.reckonings.get(&table.id).cloned().or_else(first)?;
+        let mut spans = load.loaded.iter().filter_map(|&id| table.days_of(&*history.last_seen(id)?));
+        (from.day < day && spans.any(|(first, last)| first < day && from.day < last)).then_some(from)
+    }
+
+    /// The day from before a load, if only the load's days may have led the reckoning on to that of a later expiry.
     pub(super) async fn bridged_from(
         &self,
         load: &Revision,
         expiry: &Revision,
         history: &History,
-    ) -> Option<Reckoning> {
+    ) -> Option<i64> {
         let day = counted_from(expiry).filter(|_| load.version < expiry.version)?;
-        let (before, then) =
-            (self.catalog.at(load.version - 1).await.ok()?, self.catalog.at(expiry.version).await.ok()?);
-        let [old, table] =
-            [&before, &then].map(|it| it.tables.values().find(|table| table.id == load.table_id));
-        let (old, table) = (old?, table?);
-        let rule = Expiry::under(table.retention.clone()?, old, day - 1)?;
-        let first = rule.known.map(|day| Reckoning { day, ..Reckoning::default() });
-        let from = before.reckonings.get(&table.id).cloned().or(first)?;
-        let mut spans = load.loaded.iter().filter_map(|&id| table.days_of(&*history.last_seen(id)?));
-        let is_between = |(first, last)| first < day && from.day < last;
-        (day - from.day > jumps::free_gap(rule.days_kept()) && spans.any(is_between)).then_some(from)
+        let from = self.led_on_from(load, day, history).await?.day;
+        let rule = Expiry::of(&*self.table_of(expiry).await?, day)?;
+        (day - from > jumps::free_gap(rule.days_kept())).then_some(from)
+    }
+
+    async fn table_of(&self, revision: &Revision) -> Option<Arc<Table>> {
+        let then = self.catalog.at(revision.version).await.ok()?;
+        then.tables.values().find(|table| table.id == revision.table_id).cloned()
+    }
+
+    /// An expiry as it would have been for these segments, counting from the last day up to `latest` that they are known to have.
+    pub(super) async fn recounted(
+        &self,
+        expiry: &Revision,
+        table: &Table,
+        latest: i64,
+    ) -> Result<Option<Rewrite>> {
+        let retention = self.table_of(expiry).await.and_then(|then| then.retention.clone());
+        let rule = retention.and_then(|retention| Expiry::under(retention, table, latest));
+        let Some(condition) = rule.and_then(|rule| rule.due_on(rule.known?)) else { return Ok(None) };
+        Ok(self.plan_deletion(&table.name, Some(&condition)).await?.rewrite)
     }
 
     /// Whether any of these segments has a row of that day. They need not be in the catalog.

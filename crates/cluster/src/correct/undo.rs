@@ -12,6 +12,7 @@ use std::sync::Arc;
 use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
+use futures::future::OptionFuture;
 
 use super::Attempts;
 use super::files::{self, FileChanges};
@@ -75,17 +76,15 @@ impl Coordinator {
         };
         let mut are_stale = has_added_columns || standing(&revisions[at + 1..]).iter().any(is_in_the_way);
         // Nor may rows stay away that expired only because of it.
-        let (kept, mut unfounded, mut reckoning) = (standing(&revisions), HashSet::new(), None);
+        let (kept, mut unfounded) = (standing(&revisions), HashMap::new());
         let is_gone = |it: &&Arc<Revision>| {
             it.version == load.version || kept.binary_search_by_key(&it.version, |it| it.version).is_err()
         };
         for gone in Vec::from_iter(revisions.iter().filter(is_gone)) {
             for expiry in &revisions {
                 let Some(before) = self.bridged_from(gone, expiry, &history).await else { continue };
-                unfounded.insert(expiry.version);
-                if gone.version == load.version {
-                    (are_stale, reckoning) = (true, Some(before));
-                }
+                unfounded.entry(expiry.version).or_insert(before);
+                are_stale |= gone.version == load.version;
             }
         }
         for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
@@ -98,13 +97,14 @@ impl Coordinator {
         } else {
             let first = first_to_replay(&revisions, at).ok_or_else(too_old)?;
             let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
-            others.retain(|it| it.version != load.version && !unfounded.contains(&it.version));
+            others.retain(|it| it.version != load.version);
             let without = Without {
                 load: &load,
                 start,
                 before: &self.segments_at(table, start).await?,
                 narrower: self.narrower_before(table, &revisions[first]).await?,
                 others: &others,
+                unfounded: &unfounded,
             };
             wanted = self.replay(replay, without, table, &history, &now).await?;
         }
@@ -131,7 +131,13 @@ impl Coordinator {
         let (begun, added) = delivery.confirm_patiently().await?;
         let change =
             Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
-        let change = match reckoning {
+        let reached = self
+            .catalog
+            .known()
+            .reckonings
+            .get(&table_id)
+            .map(|it| self.led_on_from(&load, it.day, &history));
+        let change = match OptionFuture::from(reached).await.flatten() {
             Some(reckoning) => Change::Together(vec![change, Change::Reckon { table_id, reckoning }]),
             None => change,
         };

@@ -166,10 +166,6 @@ fn confirm_newest_day(table: &Table, date: &str, snapshot: &Snapshot) -> Result<
         .reckonings
         .get(&table.id)
         .map_or(Reckoning { day, ..Reckoning::default() }, |it| it.moved_to(day));
-    // If every row is later, as in a table that is restored while those before its jump are away, none is confirmed.
-    let spans = || table.segments.iter().filter_map(|stored| table.days_of(stored));
-    let jumped_to = spans().map(|(_, last)| last).max().filter(|_| spans().all(|(first, _)| first > day));
-    let reckoning = Reckoning { jumped_to, ..reckoning };
     let outcome = format!("the retention of {} may count back from {date}", table.name);
     Ok(Write::Define { change: Change::Reckon { table_id: table.id, reckoning }, outcome })
 }
