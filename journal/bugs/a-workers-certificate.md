@@ -26,3 +26,15 @@ The node protocol is version 11.
 **Who tried to break it.** A tester who did not write it rolled back and emptied catalogs across an upgrade and across a change of keys, and every row came
 back. Workers started with a stolen key under the real ones' names did displace those, and queries waited until the real ones were restarted. No row was lost.
 No request was forged.
+
+## What else its key can do (W29)
+
+The key of resume tokens and of PostgreSQL's cancels was in every mirror. It is now derived from that and from the coordinators' own key: `test_W29_*` in tests/defects/test_revocations.py.
+
+The rest was weighed on paper, and not built.
+
+| Remedy | Why it is not enough |
+|---|---|
+| A coordinator's signed leave to fetch each segment | The key can join as a new worker, under any name and host. Rebalancing then gives it segments, and lookups and shuffles send it the rows of all others. |
+| A key for each node, which expires and can be revoked | This is what would close joining. It needs an authority whose key is kept, a way to enrol each machine, and renewal. Every deployment copies one set of files today, so that is a new feature and a break. |
+| Checking results | Only running each task twice, on other hosts, shows a false one. |

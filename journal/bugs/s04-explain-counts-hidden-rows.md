@@ -16,3 +16,6 @@ bear its name, their fractions go in twentieths, and only the history of queries
 
 **Who tried to break it.** A second engineer, who did not write it, read EXPLAIN, EXPLAIN ANALYZE, the updates, `/metrics` and `/v1/status` as the reader. No count
 of hidden rows was in them.
+
+**The time (W34).** A reader's own conditions run after the view's, so they cannot make the time depend on a hidden value of their choosing. It tells only roughly how much the view itself reads.
+Any engine that computes the view from the hidden rows takes such time. Padding would have to be to the largest that the table could ever be, and storing the view's rows is the copy that an admin can already share.

@@ -17,3 +17,6 @@ That stays, and no fix was tried: `test_a_cancel_is_passed_on_to_a_coordinator_t
 60 cancels through another coordinator, with short and long keys, each ended their statement, and the mended test passed 16 times of 16.
 
 That gap (W57) was mended later in that way, and its test is no longer expected to fail.
+
+**One user could still take them all (W35),** and could push another's nonces out of their one queue. Each user now has places and a queue of their own. The eleven bits of a key that were random and not secret are a hash of its user's name,
+so a key has 52 bits that a stranger cannot know, and two users in 2,047 share their places. The tests are in tests/defects/test_revocations.py.

@@ -243,7 +243,6 @@ def test_PC01_a_view_that_had_stopped_lending_is_restored_closed(up, tmp_path, l
     assert not may(copy, copy.issue("ada"), "SELECT pay FROM mine")
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_PC02_revoking_its_authors_token_does_not_open_a_restored_view(up, tmp_path):
     cluster, copy = with_lous_view(up), up("--workers 1")
     cluster.run("backup", tmp_path / "backup")

@@ -244,3 +244,11 @@ def test_what_is_taken_from_a_date_is_not_asked_for_as_one(db):
 def test_a_span_with_no_type_can_be_described(db):
     db.pgconn.prepare(b"later", b"SELECT seen + $1 FROM shops")
     assert db.pgconn.describe_prepared(b"later").param_type(0) == psycopg.postgres.types["interval"].oid
+
+
+def test_KA17_a_missing_group_by_is_explained_in_the_querys_own_words(up):
+    cluster = up("--workers 1")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS lane, 2 AS kg")
+    with pytest.raises(Refused, match="GROUP BY") as refusal:
+        cluster.sql("SELECT lane, SUM(kg) FROM t")
+    assert "summand" not in refusal.value.body

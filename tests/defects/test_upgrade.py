@@ -1,8 +1,8 @@
 """A cluster's folder and a backup that an earlier release wrote open whole.
 
-They are in format-13/ (from 255d56e), format-14/ (c173364) and format-15/ (a220714), by the catalog's format, with no
-keys or tokens. All have segments 12 and backup 9. To write one again, run this file with its number, and with
-BALLPARK_BINARY set to that release.
+They are in format-13/ (from 255d56e), format-14/ (c173364), format-15/ (a220714) and format-16/ (6d0ddfd), by the
+catalog's format, with no keys or tokens. All have segments 12 and backup 9. To write one again, run this file with
+its number, and with BALLPARK_BINARY set to that release.
 """
 
 import shutil
@@ -51,7 +51,7 @@ def write_fixture(scratch, fixture):
     # All that goes into a checkpoint, and the rest into entries after it.
     version = cluster.last("SELECT COUNT(*) FROM payroll")["snapshot"]
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
-    cluster.sql(ROUNDED_TODAY if fixture == fixture_of(15) else ROUNDED)
+    cluster.sql(ROUNDED_TODAY if fixture >= fixture_of(15) else ROUNDED)
     cluster.sql("CREATE VIEW total AS SELECT SUM(pay) FROM payroll", token=cluster.tokens["loader"])
     shutil.rmtree(fixture, ignore_errors=True)
     cluster.run("backup", fixture / "backup")
@@ -90,7 +90,7 @@ def assert_whole(cluster, known_loads):
 
 
 @pytest.mark.parametrize("bring_in", [upgrade, restore])
-@pytest.mark.parametrize("number", [13, 14, 15])
+@pytest.mark.parametrize("number", [13, 14, 15, 16])
 def test_what_an_earlier_release_wrote_opens_whole_and_can_be_added_to(up, bring_in, number):
     fixture = fixture_of(number)
     records = list(fixture.glob("catalog/*/*"))

@@ -461,9 +461,9 @@ impl Catalog {
         &self.signer
     }
 
-    /// A key that all coordinators share, and no client has.
+    /// A key that all coordinators share, and no client has. Nor has a worker, though it may mirror the log.
     pub fn secret(&self) -> [u8; 32] {
-        self.follower.known().lasting.secret
+        self.signer.sign("secret", &self.follower.known().lasting.secret)
     }
 }
 

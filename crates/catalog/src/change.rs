@@ -13,8 +13,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Proposal, Provenance, Publication, Reckoning, Refresh,
-    ReplicaSet, RestoredReceipt, Snapshot, Stored, Table, View, Worker,
+    AccessChange, Correction, PeopleChange, ProjectionChange, Proposal, Provenance, Publication, Reckoning,
+    Refresh, ReplicaSet, RestoredReceipt, Snapshot, Stored, Table, View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
@@ -162,6 +162,7 @@ pub enum Change {
         mark: u64,
         lasts: Duration,
     },
+    People(PeopleChange),
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -261,6 +262,7 @@ impl Snapshot {
             Change::Reckon { table_id, reckoning } => {
                 drop(self.reckonings.insert(*table_id, reckoning.clone()))
             }
+            Change::People(change) => self.people.apply(change.clone()),
             Change::Found { partitions, copies, .. } => {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }

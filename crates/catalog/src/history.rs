@@ -23,7 +23,7 @@ use crate::precedence::Precedence;
 use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 16;
+const FORMAT: u32 = 17;
 /// Later formats have only added kinds of entry, and fields at the end of a checkpoint, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
@@ -560,19 +560,20 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
-    encode(&(snapshot, lasting, &snapshot.replicas, &snapshot.stashed_history, &snapshot.reckonings))
+    let Snapshot { replicas, stashed_history, reckonings, people, .. } = snapshot;
+    encode(&(snapshot, lasting, replicas, stashed_history, reckonings, people))
 }
 
 fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
-    let (snapshot, lasting, replicas, stashed_history, reckonings);
+    let (snapshot, lasting, replicas, stashed_history);
+    let (mut reckonings, mut people) = Default::default();
     match record.first_chunk().map(|format| u32::from_le_bytes(*format)) {
         Some(..15) => return decode(record),
-        Some(15) => {
-            ((snapshot, lasting, replicas, stashed_history), reckonings) = (decode(record)?, OrdMap::new())
-        }
-        _ => (snapshot, lasting, replicas, stashed_history, reckonings) = decode(record)?,
+        Some(15) => (snapshot, lasting, replicas, stashed_history) = decode(record)?,
+        Some(16) => (snapshot, lasting, replicas, stashed_history, reckonings) = decode(record)?,
+        _ => (snapshot, lasting, replicas, stashed_history, reckonings, people) = decode(record)?,
     }
-    Ok((Snapshot { replicas, stashed_history, reckonings, ..snapshot }, lasting))
+    Ok((Snapshot { replicas, stashed_history, reckonings, people, ..snapshot }, lasting))
 }
 
 /// The record's value, still encoded.

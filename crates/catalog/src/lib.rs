@@ -24,6 +24,7 @@ mod history;
 mod log;
 mod mirror;
 mod partition;
+mod people;
 mod placement;
 mod precedence;
 mod projection;
@@ -50,6 +51,7 @@ pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
 pub use partition::SegmentList;
+pub use people::{Digest, People, PeopleChange, SignIn};
 pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };

@@ -101,6 +101,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Found { .. }
         | Change::Receipts { .. }
         | Change::Reckon { .. }
+        | Change::People(_)
         | Change::Precedence { .. }
         | Change::ProposeReplicas(_)
         | Change::StashHistory { .. }

@@ -11,7 +11,9 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Access, Definition, Holder, Projection, Provenance, Replicas, Segments, View, Viewpoint};
+use crate::{
+    Access, Definition, Holder, People, Projection, Provenance, Replicas, Segments, View, Viewpoint,
+};
 
 const MICROSECONDS_IN_DAY: i64 = 86_400_000_000;
 
@@ -41,6 +43,9 @@ pub struct Snapshot {
     /// By the id of each table that has had a retention. They are stored like `replicas`.
     #[serde(skip)]
     pub reckonings: OrdMap<u64, Reckoning>,
+    /// This is stored like `replicas`.
+    #[serde(skip)]
+    pub people: People,
     /// Present while a user's statement is planned on it.
     #[serde(skip)]
     pub viewpoint: Option<Viewpoint>,

@@ -15,7 +15,7 @@ use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Change, Issuer, PUBLIC, Snapshot, USER};
+use crate::{Change, Issuer, PUBLIC, Snapshot, USER, Viewer};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
 const MEANING: &str = "-- meaning ";
@@ -52,6 +52,9 @@ pub struct Origin {
     /// Whether an admin's restore made it, for an author whom this cluster may have yet to hear of.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_restored: bool,
+    /// Whether its author has had a token here since it was restored, or stored without its `issuer`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_met_token: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -134,7 +137,8 @@ impl View {
         if let Some(origin) =
             self.origin.as_mut().filter(|_| self.author == Author::Admin && !author.is_empty())
         {
-            origin.is_restored = true;
+            let asked = |it: &dyn Viewer| it.still_reaches(PUBLIC, &author, Some(Issuer::TokensFile));
+            (origin.is_restored, origin.has_met_token) = (true, snapshot.viewer().and_then(asked).is_some());
         }
         self.pinned_to(&author, |_| true, snapshot)
     }
@@ -163,7 +167,21 @@ impl View {
     }
 
     pub fn issuer(&self) -> Option<Issuer> {
-        self.origin.as_ref()?.issuer
+        let origin = self.origin.as_ref()?;
+        origin.issuer.or(origin.has_met_token.then_some(Issuer::TokensFile))
+    }
+
+    /// Whether its author's having no token may only mean that none has been issued in this cluster yet.
+    fn awaits_token(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_restored && !origin.has_met_token)
+    }
+
+    /// The view as it is to be stored, if it has yet to record that its author has a token. Revoking that then takes their groups.
+    pub fn meeting_token(&self, snapshot: &Snapshot) -> Option<Self> {
+        (self.awaits_token() || self.issuer().is_none()).then(|| Self {
+            origin: Some(Origin { has_met_token: true, ..self.origin_in(snapshot) }),
+            ..self.clone()
+        })
     }
 
     /// The view as it is to be stored, if its author `is` other grantees than it has recorded.
@@ -201,7 +219,7 @@ impl View {
                 let is_by_name = grantee.strip_prefix(USER).unwrap_or(grantee) == author;
                 viewer
                     .still_reaches(grantee, author, self.issuer())
-                    .unwrap_or(is_by_name || self.is_restored())
+                    .unwrap_or(is_by_name || self.awaits_token())
             })
     }
 

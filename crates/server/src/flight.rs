@@ -94,26 +94,32 @@ impl Flight {
         self.0.authenticate(crate::http::bearer(headers.as_ref())).map_err(status)
     }
 
+    /// With their address, for the history.
+    fn sender<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
+        let address = request.extensions().get().and_then(Earshot::address);
+        Ok(Caller { address, ..self.caller(request.metadata())? })
+    }
+
     /// Before anything looks at its words.
-    fn check(&self, sql: &str, headers: &MetadataMap) -> Result<(), Status> {
-        let caller = self.caller(headers)?;
+    fn check<T>(&self, sql: &str, request: &Request<T>) -> Result<(), Status> {
+        let caller = self.sender(request)?;
         check_sql(sql).inspect_err(|error| self.0.audit(&caller, "query", sql).refused(error)).map_err(status)
     }
 
-    async fn describe(&self, sql: &str, headers: &MetadataMap) -> Result<SchemaRef, Status> {
-        let caller = self.caller(headers)?;
+    async fn describe<T>(&self, sql: &str, request: &Request<T>) -> Result<SchemaRef, Status> {
+        let (caller, headers) = (self.sender(request)?, request.metadata());
         self.0.describe(sql, precision(self.0.precision(&caller), headers)?, &caller).await.map_err(status)
     }
 
     async fn plan(&self, sql: String, request: Asked) -> Info {
-        self.check(&sql, request.metadata())?;
+        self.check(&sql, &request)?;
         if text::changes_tables(&sql) {
             let (headers, extensions, descriptor) = request.into_parts();
             self.run(&sql, Request::from_parts(headers, extensions, ())).await?;
             let info = FlightInfo::new().try_with_schema(&Schema::empty()).map_err(status)?;
             return Ok(Response::new(info.with_descriptor(descriptor)));
         }
-        let schema = self.describe(&sql, request.metadata()).await?;
+        let schema = self.describe(&sql, &request).await?;
         self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
     }
 
@@ -149,7 +155,7 @@ impl FlightSqlService for Flight {
 
     async fn do_get_statement(&self, ticket: sql::TicketStatementQuery, request: Request<Ticket>) -> Rows {
         let sql = String::from_utf8_lossy(&ticket.statement_handle);
-        self.check(&sql, request.metadata())?;
+        self.check(&sql, &request)?;
         if text::changes_tables(&sql) {
             return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
         }
@@ -171,11 +177,11 @@ impl FlightSqlService for Flight {
         action: sql::ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
-        self.check(&action.query, request.metadata())?;
+        self.check(&action.query, &request)?;
         // With parameters, the columns are known only once their values are.
         let mut dataset_schema = Bytes::new();
         if text::parameter_count(&action.query) == 0 {
-            let schema = self.describe(&action.query, request.metadata()).await?;
+            let schema = self.describe(&action.query, &request).await?;
             IpcMessage(dataset_schema) = SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
                 .try_into()
                 .map_err(status::<arrow::error::ArrowError>)?;

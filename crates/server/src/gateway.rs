@@ -32,11 +32,19 @@ pub struct Gateway {
     pub door: Arc<Door>,
     pub tokens: Tokens,
     pub oidc: Option<Oidc>,
+    pub terms_recorded: tokio::sync::OnceCell<()>,
 }
 
 impl Gateway {
     pub fn new(coordinator: Arc<Coordinator>, tokens: Tokens, oidc: Option<Oidc>, door: Arc<Door>) -> Self {
-        Self { metrics: Metrics::new(&coordinator), coordinator, door, tokens, oidc }
+        Self {
+            metrics: Metrics::new(&coordinator),
+            coordinator,
+            door,
+            tokens,
+            oidc,
+            terms_recorded: Default::default(),
+        }
     }
 
     /// Makes a guest of a stranger with a valid token. One without is left for `authenticate` to refuse.
@@ -77,8 +85,12 @@ impl Gateway {
 
     fn caller(&self, token: &str) -> Result<Caller> {
         let users = self.tokens.users()?;
-        let session = self.oidc.as_ref().and_then(|oidc| Some(oidc.apart_from(&users, oidc.session(token)?)));
-        let mut caller = session.unwrap_or_else(|| self.tokens.authenticate(token))?;
+        let session = self
+            .oidc
+            .as_ref()
+            .and_then(|oidc| Some(oidc.apart_from(&users, oidc.session(token, &self.coordinator)?)));
+        let is_revoked = |hash: &str| self.coordinator.is_revoked_elsewhere(hash);
+        let mut caller = session.unwrap_or_else(|| self.tokens.authenticate(token, is_revoked))?;
         caller.needs_prefix |=
             self.oidc.as_ref().is_some_and(|oidc| oidc.has_group(&caller.name)) && !caller.name.contains('@');
         caller.directory = Some(Directory { users, has_provider: self.oidc.is_some() });

@@ -21,6 +21,7 @@ mod picking;
 mod postgres;
 mod precision;
 mod relations;
+mod revocations;
 mod seal;
 mod status;
 mod text;

@@ -97,9 +97,11 @@ pub async fn serve(
         tls: tls.map(|tls| tls.0),
     });
     let (mut connections, mut closed) = (JoinSet::new(), pin!(door.closed()));
+    let mut sharing = pin!(server.gateway.share_revocations());
     loop {
         tokio::select! {
             () = &mut closed => return Ok(()),
+            never = &mut sharing => match never {},
             Some(_) = connections.join_next() => {}
             accepted = listener.accept() => match accepted {
                 Ok((socket, peer)) => {

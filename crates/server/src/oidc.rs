@@ -2,13 +2,14 @@
 //!
 //! The provider is asked once, at sign-in. The user is then given a *session*: a token of Ballpark's own that names
 //! them, their role and their groups, and that works wherever any token does until it expires. Sessions, and
-//! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers anything.
+//! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers them. The catalog has
+//! what ends a session early, or takes a group from it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballpark_catalog::{Access, Issuer};
-use ballpark_cluster::{Caller, Role, TokenUsers};
+use ballpark_catalog::{Issuer, Snapshot};
+use ballpark_cluster::{Caller, Coordinator, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -47,6 +48,8 @@ pub struct OidcOptions {
 pub struct Oidc {
     options: OidcOptions,
     http: reqwest::Client,
+    /// The flags on which a session rests.
+    pub terms: String,
     key: [u8; 32],
 }
 
@@ -90,8 +93,8 @@ impl Oidc {
         let OidcOptions { issuer, client_id, roles, name_claim, groups_claim, trusts_email, .. } = &options;
         let terms =
             format!("sign-in {issuer} {client_id} {roles:?} {name_claim} {groups_claim} {trusts_email}");
-        let key = Sha256::new().chain_update(terms).chain_update(&options.secret).finalize().into();
-        Ok(Self { options, http: http.build().map_err(unusable)?, key })
+        let key = Sha256::new().chain_update(&terms).chain_update(&options.secret).finalize().into();
+        Ok(Self { options, http: http.build().map_err(unusable)?, terms, key })
     }
 
     /// Where to send the browser, and the cookie that it must come back with.
@@ -150,14 +153,21 @@ impl Oidc {
         self.options.identity(claims)
     }
 
+    pub fn has_role(&self, identity: &Caller) -> bool {
+        self.options.role_of(identity).is_some()
+    }
+
     /// Who that is here, and their session.
-    pub fn admit(&self, claims: &Value, access: &Access, tokens: &Tokens) -> Result<(Caller, String)> {
+    pub fn admit(&self, claims: &Value, now: &Snapshot, tokens: &Tokens) -> Result<(Caller, String)> {
+        let access = &now.access;
         let mut caller = self.apart_from(&*tokens.users()?, self.options.caller(claims)?)?;
         caller.require_not_shut_out(access)?;
-        let sign = |caller: &Caller| self.sign("session", self.options.session, caller);
+        let sign = |caller: &Caller| self.sign(&purpose_of_sessions(now), self.options.session, caller);
         if sign(&caller)?.len() > MAX_TOKEN_BYTES {
             let named: BTreeSet<_> = access.grantees().collect();
-            caller.groups.retain(|group| named.contains(group) || named.contains(&format!("group:{group}")));
+            caller.groups.retain(|group| {
+                self.has_group(group) || named.contains(group) || named.contains(&format!("group:{group}"))
+            });
         }
         match sign(&caller)? {
             session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
@@ -180,8 +190,11 @@ impl Oidc {
         Ok(caller)
     }
 
-    pub fn session(&self, token: &str) -> Option<Caller> {
-        self.open("session", token).map(from_provider)
+    /// A session has nothing that its user lacked at a later sign-in.
+    pub fn session(&self, token: &str, coordinator: &Coordinator) -> Option<Caller> {
+        let mut caller = from_provider(self.open(&purpose_of_sessions(&coordinator.catalog.known()), token)?);
+        coordinator.drop_former_groups(&mut caller);
+        Some(Caller { role: self.options.role_of(&caller)?, ..caller })
     }
 
     /// Whether a role is given to a group of this name.
@@ -301,16 +314,24 @@ impl OidcOptions {
         Ok(from_provider(Caller { groups, ..Caller::new(name, Role::Reader) }))
     }
 
+    fn role_of(&self, caller: &Caller) -> Option<Role> {
+        self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max()
+    }
+
     fn caller(&self, claims: &Value) -> Result<Caller> {
         let caller = self.identity(claims)?;
         let name = &caller.name;
-        let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
-        let role = role.ok_or_else(|| {
+        let role = self.role_of(&caller).ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
             Error::user("forbidden", format!("{name} has no role here; {advice}"))
         })?;
         Ok(Caller { role, ..caller })
     }
+}
+
+/// Flags that are put back give the old key again, but never the old purpose.
+fn purpose_of_sessions(now: &Snapshot) -> String {
+    format!("session {}", now.people.terms.map_or(0, |terms| terms.changes))
 }
 
 /// Adds the claims that the ID token lacks.

@@ -70,10 +70,18 @@ impl Tokens {
         Ok(known.users.clone())
     }
 
-    pub(crate) fn authenticate(&self, secret: &str) -> Result<Caller> {
+    pub(crate) fn hashes(&self) -> Result<HashSet<String>> {
         let mut known = self.known.lock();
         self.refresh(&mut known)?;
-        let caller = known.callers.get(&hash(secret)).cloned();
+        Ok(known.callers.keys().cloned().collect())
+    }
+
+    /// `is_revoked` is asked about the token's hash.
+    pub(crate) fn authenticate(&self, secret: &str, is_revoked: impl Fn(&str) -> bool) -> Result<Caller> {
+        let mut known = self.known.lock();
+        self.refresh(&mut known)?;
+        let hash = hash(secret);
+        let caller = known.callers.get(&hash).filter(|_| !is_revoked(&hash)).cloned();
         caller
             .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
     }
@@ -143,18 +151,18 @@ mod tests {
         let first = Tokens::issue(&path, "ada", Role::Admin, &[]).unwrap();
         let tokens = Tokens::open(&path).unwrap();
         let second = Tokens::issue(&path, "bo", Role::Reader, &[]).unwrap();
-        assert_eq!(tokens.authenticate(&first).unwrap().name, "ada");
-        assert_eq!(tokens.authenticate(&second).unwrap().role, Role::Reader);
+        assert_eq!(tokens.authenticate(&first, |_| false).unwrap().name, "ada");
+        assert_eq!(tokens.authenticate(&second, |_| false).unwrap().role, Role::Reader);
 
         let text = fs::read_to_string(&path).unwrap();
         assert!(!text.contains(&first));
-        assert!(tokens.authenticate(&hash(&first)).is_err());
+        assert!(tokens.authenticate(&hash(&first), |_| false).is_err());
         fs::write(&path, format!("# {text}")).unwrap();
-        assert_eq!(tokens.authenticate(&first).unwrap_err().code, "unauthenticated");
-        assert!(tokens.authenticate(&second).is_ok());
+        assert_eq!(tokens.authenticate(&first, |_| false).unwrap_err().code, "unauthenticated");
+        assert!(tokens.authenticate(&second, |_| false).is_ok());
 
         fs::write(&path, "nonsense").unwrap();
-        assert!(tokens.authenticate(&second).is_err());
+        assert!(tokens.authenticate(&second, |_| false).is_err());
     }
 
     #[test]
@@ -163,6 +171,9 @@ mod tests {
         fs::write(&file, format!("ada admin {}", hash("secret"))).unwrap();
         let issued = Tokens::issue(file.path(), "bo", Role::Reader, &[]).unwrap();
         let tokens = Tokens::open(file.path()).unwrap();
-        assert!(tokens.authenticate("secret").is_ok() && tokens.authenticate(&issued).is_ok());
+        assert!(
+            tokens.authenticate("secret", |_| false).is_ok()
+                && tokens.authenticate(&issued, |_| false).is_ok()
+        );
     }
 }

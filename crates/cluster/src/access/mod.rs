@@ -7,6 +7,7 @@ mod allowance;
 mod caller;
 mod directory;
 pub(crate) mod history;
+mod people;
 mod statements;
 
 use std::time::SystemTime;

@@ -20,6 +20,7 @@ use sha2::Sha256;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::cancel::PATIENCE;
 use super::run::until;
@@ -28,10 +29,12 @@ use crate::Coordinator;
 /// How long a cancel waits for a coordinator that is silent.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// Any stranger can send one. So only these many wait for longer than their clients do, and only if their keys were issued.
-static MAY_OUTSTAY: Semaphore = Semaphore::const_new(256);
-/// The bits of a connection's number by which any coordinator knows such a key. The others are random.
-const SIGNATURE: i32 = (1 << 20) - 1;
+/// Any stranger can send one. So only these many of a user's wait for longer than their clients do, and only if their keys were issued.
+static MAY_OUTSTAY: [Semaphore; USER_HASHES] = [const { Semaphore::const_new(256) }; USER_HASHES];
+/// By so many bits of a connection's number, any coordinator knows such a key. The others are a hash of its user's name.
+const SIGNATURE_BITS: u32 = 20;
+const SIGNATURE: i32 = (1 << SIGNATURE_BITS) - 1;
+const USER_HASHES: usize = 1 << (31 - SIGNATURE_BITS);
 
 /// It needs no token, since only the connection's client knows the secret.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,17 +119,18 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 
 impl Coordinator {
     /// The key for a new connection that has this random secret.
-    pub fn issue_interrupt(&self, secret: Vec<u8>) -> Interrupt {
-        self.signed(Interrupt { connection: rand::random_range(SIGNATURE + 1..i32::MAX), secret })
+    pub fn issue_interrupt(&self, user: &str, secret: Vec<u8>) -> Interrupt {
+        let user = 1 + xxh3_64(user.as_bytes()) as usize % (USER_HASHES - 1);
+        self.signed(Interrupt { connection: (user as i32) << SIGNATURE_BITS, secret })
     }
 
     fn signed(&self, Interrupt { connection, secret }: Interrupt) -> Interrupt {
-        let random = connection & !SIGNATURE;
+        let user = connection & !SIGNATURE;
         let mac = Hmac::<Sha256>::new_from_slice(&self.catalog.secret()).expect("a key may have any length");
-        let mac = mac.chain_update("interrupt").chain_update(random.to_le_bytes()).chain_update(&secret);
+        let mac = mac.chain_update("interrupt").chain_update(user.to_le_bytes()).chain_update(&secret);
         let digest = mac.finalize().into_bytes();
         let signature = i32::from_le_bytes(std::array::from_fn(|at| digest[at])) & SIGNATURE;
-        Interrupt { connection: random | signature, secret }
+        Interrupt { connection: user | signature, secret }
     }
 
     pub fn interruptible(&self, key: Interrupt) -> Interruptible {
@@ -148,7 +152,8 @@ impl Coordinator {
             return;
         }
         let passing = tokio::spawn(async move {
-            let place = was_issued.then(|| MAY_OUTSTAY.try_acquire().ok()).flatten();
+            let places = MAY_OUTSTAY.get((key.connection >> SIGNATURE_BITS) as usize).filter(|_| was_issued);
+            let place = places.and_then(|places| places.try_acquire().ok());
             let asked = others.iter().map(|other| Box::pin(pass_on(&peers, other, &key, held_until)));
             _ = timeout(if place.is_some() { LONGEST_WAIT } else { PATIENCE }, select_ok(asked)).await;
         });

@@ -4,7 +4,7 @@
 //! Only the coordinator that issued one can spend it, so the second request fails whichever it reaches. So does the
 //! first if that coordinator has been lost meanwhile, which changes nothing.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
@@ -18,16 +18,18 @@ use uuid::Uuid;
 use super::cancel::PATIENCE;
 use crate::Coordinator;
 
-/// Each is spent within moments.
+/// For one user, who thus cannot push out another's. Each is spent within moments.
 const MOST_UNSPENT: usize = 4096;
 
+/// By the user who asked for them.
 #[derive(Default)]
-pub(super) struct Nonces(Mutex<VecDeque<String>>);
+pub(super) struct Nonces(Mutex<HashMap<String, VecDeque<String>>>);
 
 impl Nonces {
     fn spend(&self, nonce: &str) -> bool {
-        let mut unspent = self.0.lock();
-        unspent.iter().position(|it| it == nonce).and_then(|at| unspent.remove(at)).is_some()
+        self.0.lock().values_mut().any(|unspent| {
+            unspent.iter().position(|it| it == nonce).and_then(|at| unspent.remove(at)).is_some()
+        })
     }
 }
 
@@ -46,8 +48,9 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    pub fn issue_nonce(&self) -> String {
-        let (nonce, mut unspent) = (Uuid::new_v4().to_string(), self.queries.nonces.0.lock());
+    pub fn issue_nonce(&self, user: String) -> String {
+        let (nonce, mut by_user) = (Uuid::new_v4().to_string(), self.queries.nonces.0.lock());
+        let unspent = by_user.entry(user).or_default();
         unspent.push_front(nonce.clone());
         unspent.truncate(MOST_UNSPENT);
         nonce

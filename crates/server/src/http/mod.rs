@@ -162,8 +162,8 @@ async fn query(
     Ok((headers, body).into_response())
 }
 
-async fn nonce(State(gateway): State<Arc<Gateway>>, _: Authenticated) -> Json<Value> {
-    Json(json!({ "nonce": gateway.coordinator.issue_nonce() }))
+async fn nonce(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Json<Value> {
+    Json(json!({ "nonce": gateway.coordinator.issue_nonce(caller.name) }))
 }
 
 async fn cancel(

@@ -97,9 +97,12 @@ async fn finish(
         let claims = claims?;
         let mut audit = gateway.audit(&Caller::new(&provider.name_in(&claims), Role::Reader), "sign-in", "");
         let admitting = async {
-            // Somebody who has lost their role with their groups is refused, but not before their views have lost those too.
-            gateway.coordinator.renew_groups(&provider.identity(&claims)?, &*gateway.tokens.users()?).await?;
-            provider.admit(&claims, &gateway.coordinator.catalog.known().access, &gateway.tokens)
+            // Somebody who has lost their role with their groups is refused, but not before their sessions and views have lost those too.
+            let identity = provider.identity(&claims)?;
+            gateway.coordinator.record_sign_in(&identity, provider.has_role(&identity)).await?;
+            gateway.coordinator.renew_groups(&identity, &*gateway.tokens.users()?).await?;
+            gateway.record_terms().await?;
+            provider.admit(&claims, &gateway.coordinator.catalog.known(), &gateway.tokens)
         };
         let (caller, session) = admitting.await.inspect_err(|error| audit.refused(error))?;
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);

@@ -81,16 +81,18 @@ pub async fn greet(
     let mut client = client.map_codec(|codec| Bounded::new(codec, MAX_PASSWORD_BYTES, visitor));
     let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
     let token = password.into_password()?.password;
-    let welcome =
-        server.gateway.authenticate(&token).and_then(|caller| visitor.welcome(&caller.name, &token));
-    let settings = match welcome.and(settings) {
-        Ok(settings) => settings,
+    let welcome = server
+        .gateway
+        .authenticate(&token)
+        .and_then(|caller| visitor.welcome(&caller.name, &token).map(|()| caller.name));
+    let (user, settings) = match welcome.and_then(|user| Ok((user, settings?))) {
+        Ok(admitted) => admitted,
         Err(refusal) => return client.send(error("FATAL", &refusal)).await.map(|()| None),
     };
 
     let mut client = client.map_codec(|bounded| bounded.codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
-    let key = server.gateway.coordinator.issue_interrupt(secret.to_bytes().into());
+    let key = server.gateway.coordinator.issue_interrupt(&user, secret.to_bytes().into());
     client.set_pid_and_secret_key(key.connection, secret);
     let mut parameters = DefaultServerParameterProvider::default();
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));

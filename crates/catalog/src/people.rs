@@ -1,0 +1,66 @@
+//! What one coordinator has learned of the users, and all must go by: a provider's latest word, and tokens that were revoked.
+
+use std::collections::BTreeSet;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// Stands for a token, a group or some flags. Workers' mirrors have it, and cannot tell what it is of.
+pub type Digest = [u8; 32];
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct People {
+    pub terms: Option<Terms>,
+    /// The last of each of the provider's users.
+    pub sign_ins: OrdMap<String, SignIn>,
+    /// Each with the coordinators whose files have lost it.
+    pub revoked_tokens: OrdMap<Digest, BTreeSet<String>>,
+}
+
+/// Of the flags that say who may sign in, and as what.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub digest: Digest,
+    /// How often they have changed. A session ends at the next change.
+    pub changes: u64,
+    /// Since when sign-ins are recorded. Days are counted from 1970.
+    pub first_day: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignIn {
+    pub day: u64,
+    pub groups: BTreeSet<Digest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeopleChange {
+    Terms { digest: Digest, day: u64 },
+    SignIn { user: String, sign_in: SignIn },
+    Tokens { coordinator: String, lost: Vec<Digest>, regained: Vec<Digest> },
+}
+
+impl People {
+    pub(crate) fn apply(&mut self, change: PeopleChange) {
+        match change {
+            PeopleChange::Terms { digest, day } => {
+                let terms = self.terms.get_or_insert(Terms { digest, changes: 0, first_day: day });
+                terms.changes += u64::from(terms.digest != digest);
+                terms.digest = digest;
+            }
+            PeopleChange::SignIn { user, sign_in } => drop(self.sign_ins.insert(user, sign_in)),
+            PeopleChange::Tokens { coordinator, lost, regained } => {
+                for token in lost {
+                    self.revoked_tokens.entry(token).or_default().insert(coordinator.clone());
+                }
+                for token in regained {
+                    let mut others = self.revoked_tokens.remove(&token).unwrap_or_default();
+                    others.remove(&coordinator);
+                    if !others.is_empty() {
+                        self.revoked_tokens.insert(token, others);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Making a loss of rights that shows at this coordinator hold at all of them, and for good.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use tokio::time::sleep;
+
+use crate::gateway::Gateway;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Hashes from the tokens file.
+#[derive(Default)]
+struct Seen {
+    /// All that it has had, but for those whose loss the catalog knows of.
+    ever: HashSet<String>,
+    at_last_look: HashSet<String>,
+}
+
+impl Gateway {
+    pub async fn share_revocations(&self) -> Infallible {
+        let mut seen = Seen::default();
+        loop {
+            if let Err(error) = self.look_for_revocations(&mut seen).await {
+                tracing::debug!(%error, "cannot tell the catalog of revocations yet");
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Once for each start. Otherwise coordinators whose flags differ would sign everybody out without end.
+    pub async fn record_terms(&self) -> Result<()> {
+        let record = || self.coordinator.record_terms(self.oidc.as_ref().map(|it| it.terms.as_str()));
+        self.terms_recorded.get_or_try_init(record).await.copied()
+    }
+
+    async fn look_for_revocations(&self, seen: &mut Seen) -> Result<()> {
+        let has = self.tokens.hashes()?;
+        let had = std::mem::replace(&mut seen.at_last_look, has.clone());
+        // An empty file is an accident that should stay on this machine. One look may catch a file that is half written.
+        let is_lost = |hash: &&String| !(has.is_empty() || has.contains(*hash) || had.contains(*hash));
+        let lost = Vec::from_iter(seen.ever.iter().filter(is_lost).cloned());
+        seen.ever.extend(has.iter().cloned());
+        self.coordinator.record_tokens(&has, &lost).await?;
+        seen.ever.retain(|hash| !lost.contains(hash));
+        self.record_terms().await?;
+        self.coordinator.review_lenders(&*self.tokens.users()?).await
+    }
+}
