@@ -6,6 +6,13 @@ use super::tally::{Group, Tally};
 
 /// So many rows of totals may follow each other.
 const LEVELS: usize = 8;
+const FEW_MISSES: u64 = 16;
+
+/// Among many rows that lack the key, one that outweighs its run is more likely just large.
+fn without_outliers(mut tally: Tally) -> Tally {
+    tally.may_sum_more &= tally.misses <= FEW_MISSES;
+    tally
+}
 
 /// Each subtotal follows its rows, and may be followed by those of wider groups.
 pub struct Below {
@@ -66,7 +73,7 @@ impl Layout for Below {
     }
 
     fn finish(self: Box<Self>) -> Vec<Tally> {
-        self.columns.into_iter().map(|it| it.tally).collect()
+        self.columns.into_iter().map(|it| without_outliers(it.tally)).collect()
     }
 }
 
@@ -170,6 +177,6 @@ impl Layout for Above {
 
     fn finish(mut self: Box<Self>) -> Vec<Tally> {
         self.columns.iter_mut().for_each(|(tally, open)| close(tally, open, 0));
-        self.columns.into_iter().map(|(tally, _)| tally).collect()
+        self.columns.into_iter().map(|(tally, _)| without_outliers(tally)).collect()
     }
 }
