@@ -56,7 +56,12 @@ int open64(const char *path, int flags, ...) {
 
 int unlink(const char *path) { FAIL(on(path, "read_only") && !access(path, F_OK), EROFS) return REAL(unlink)(path); }
 int rename(const char *from, const char *to) { FAIL(on(to, "read_only"), EROFS) return REAL(rename)(from, to); }
-int mkdir(const char *path, mode_t mode) { FAIL(on(path, "read_only") && access(path, F_OK), EROFS) return REAL(mkdir)(path, mode); }
+
+int mkdir(const char *path, mode_t mode) {
+    while (on(path, "frozen_folders")) usleep(50000);
+    FAIL(on(path, "read_only") && access(path, F_OK), EROFS)
+    return REAL(mkdir)(path, mode);
+}
 
 static int is_segments(int file) {
     char link[64], path[4096] = "";

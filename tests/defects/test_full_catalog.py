@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psycopg
 import pytest
 from harness import BINARY, Cluster, Refused
 
@@ -17,7 +18,7 @@ def insert(cluster):
         return refusal.body
 
 
-def load_until_refused(folder):
+def with_a_full_catalog(folder):
     disk = Path(folder) / "cluster/catalog"
     disk.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "small", disk], check=True)
@@ -26,6 +27,30 @@ def load_until_refused(folder):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", 0) as filler:
         while True:
             filler.write(bytes(4096))
+    return cluster, disk
+
+
+def change_until_refused(folder):
+    cluster, _ = with_a_full_catalog(folder)
+    address = cluster.urls[0].replace("http://", f"postgres://any:{cluster.token}@")
+    with psycopg.connect(f"{address}/ballpark", autocommit=True) as db:
+        for sql in [
+            "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)",
+            "BEGIN; CREATE TABLE u (id BIGINT); ROLLBACK",
+            "UPDATE t SET id = id + 1",
+            "GRANT SELECT ON t TO somebody",
+        ]:
+            with pytest.raises(psycopg.errors.InsufficientResources, match="disk is full"):
+                for _ in range(300):
+                    db.execute(sql, prepare=False)
+            db.execute("ROLLBACK")
+    cluster.manage("restart")
+    cluster.sql("REVOKE SELECT ON t FROM PUBLIC")
+    cluster.sql("DROP TABLE t")
+
+
+def load_until_refused(folder):
+    cluster, disk = with_a_full_catalog(folder)
     rows = 1
     while not (error := insert(cluster)):
         rows += 1
@@ -51,7 +76,7 @@ def run_out_of_inodes(folder):
 
 def alone(scene, tmp_path):
     """In namespaces of its own: for the disk, and so that no process is left whatever happens."""
-    script = f"from test_full_catalog import *; {scene.__name__}({str(tmp_path)!r})"
+    script = f"from {scene.__module__} import *; {scene.__name__}({str(tmp_path)!r})"
     unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child"]
     variables = {**os.environ, "BALLPARK_BINARY": BINARY, "PYTHONPATH": os.pathsep.join(sys.path)}
     subprocess.run([*unshare, sys.executable, "-c", script], env=variables, timeout=240, check=True)
@@ -59,6 +84,11 @@ def alone(scene, tmp_path):
 
 def test_loads_leave_the_room_that_a_restart_and_a_drop_need(tmp_path):
     alone(load_until_refused, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="only plain loads are kept from the spare room")
+def test_RD01_so_do_batches_corrections_and_grants(tmp_path):
+    alone(change_until_refused, tmp_path)
 
 
 @pytest.mark.xfail(strict=False, reason="no inodes are set aside, though a file that is open just then may free one")

@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlparse
 
+import psycopg
 import pyarrow as pa
 import pytest
 from harness import Refused, eventually
@@ -64,6 +65,32 @@ def test_a_delete_and_an_undo_get_through_beside_steady_loads(cluster):
         for each in feeding:
             each.result()
     assert cluster.sql("SELECT COUNT(*) FROM fed") == [[20000 * len(acknowledged) - int(outcome.split()[1])]]
+
+
+@pytest.mark.apart
+def test_RD10_a_batch_is_not_held_back_by_its_own_claim(cluster):
+    cluster.load("batched", "SELECT range AS id, 0 AS n FROM range(100000)", "--shard-key id")
+    over = threading.Event()
+
+    def feed(at):
+        while not over.is_set():
+            cluster.sql("INSERT INTO batched VALUES (1, 0)", url=cluster.urls[at % 2])
+
+    def correct():
+        address = cluster.urls[0].replace("http://", f"postgres://any:{cluster.token}@")
+        with psycopg.connect(f"{address}/ballpark", autocommit=True) as db:
+            for _ in range(3):
+                db.execute("INSERT INTO batched VALUES (-1, 0); UPDATE batched SET n = n + 1")
+
+    with ThreadPoolExecutor(9) as pool:
+        feeding = [pool.submit(feed, at) for at in range(8)]
+        try:
+            pool.submit(correct).result(timeout=60)
+        finally:
+            over.set()
+        for each in feeding:
+            each.result()
+    assert cluster.sql("SELECT n FROM batched WHERE id = -1 ORDER BY n") == [[1], [2], [3]]
 
 
 def test_a_load_that_was_undone_is_not_put_back_by_its_own_retry(cluster):

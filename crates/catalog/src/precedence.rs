@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use imbl::HashMap;
 
-use crate::{Change, Publication, Snapshot};
+use crate::{Change, History, Publication, Snapshot};
 
 /// By table id, the mark of the correction that goes first, and until when.
 #[derive(Clone, Default)]
@@ -25,19 +25,35 @@ impl Precedence {
         }
     }
 
+    /// A transaction goes or waits as a whole. Of the claims on its tables the one that ends last decides, so that two
+    /// claimants never wait for each other.
     pub fn holds_back(&self, change: &Change, now: &Snapshot) -> bool {
-        change.parts().iter().any(|part| {
-            let (table_id, own) = match part {
-                Change::Load { table, .. } | Change::Publish(Publication { table, .. }) => {
-                    (now.tables.get(&table.name).map(|table| table.id), None)
-                }
-                Change::Replace { table_id, .. } => (Some(*table_id), None),
-                Change::Correct { correction, .. } => (Some(correction.table_id), Some(correction.mark)),
-                Change::Precedence { table_id, mark, .. } => (Some(*table_id), Some(*mark)),
-                _ => return false,
-            };
-            let claim = table_id.and_then(|id| self.0.get(&id));
-            claim.is_some_and(|(mark, until)| own != Some(*mark) && Instant::now() < *until)
-        })
+        let claims = change.parts().iter().filter_map(|part| match part {
+            Change::Load { table, .. } | Change::Publish(Publication { table, .. }) => {
+                self.claim_on(now.tables.get(&table.name)?.id)
+            }
+            Change::Replace { table_id, .. } | Change::Precedence { table_id, .. } => {
+                self.claim_on(*table_id)
+            }
+            Change::Correct { correction, .. } => self.claim_on(correction.table_id),
+            _ => None,
+        });
+        let own = change.parts().iter().find_map(|part| match part {
+            Change::Correct { correction, .. } => Some(correction.mark),
+            Change::Precedence { mark, .. } => Some(*mark),
+            _ => None,
+        });
+        claims.max_by_key(|(_, until)| *until).is_some_and(|(mark, _)| own != Some(mark))
+    }
+
+    fn claim_on(&self, table_id: u64) -> Option<(u64, Instant)> {
+        self.0.get(&table_id).copied().filter(|(_, until)| Instant::now() < *until)
+    }
+}
+
+impl History {
+    /// Whether the table's changes are waiting for the correction with this mark.
+    pub fn is_claimed_by(&self, table_id: u64, mark: u64) -> bool {
+        self.precedence.claim_on(table_id).is_some_and(|(its, _)| its == mark)
     }
 }

@@ -294,7 +294,7 @@ impl WorkerNode {
         let taken = self.copies.custody.lock().now();
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
-            let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
+            let (segments, quarantined) = (ids(node.spot_checked()?), ids(node.store.list_quarantined()?));
             let (cached, room) = (node.cache.list(), node.store.room()?);
             let looked_up = node.tasks.looked_up();
             Ok(Inventory { holder: node.holder(), taken, segments, quarantined, cached, looked_up, room })

@@ -4,6 +4,9 @@
 //! enough that the disk should not notice, and nothing that is read stays in memory. Rot seldom comes alone, though, so one bad
 //! copy, whoever finds it, has the whole disk checked in a hurry.
 //!
+//! A disk that has died still lists its files, and gives those that are mapped, from the kernel's caches. So each inventory
+//! has one copy opened afresh, and all of them if that fails.
+//!
 //! A bad copy goes into quarantine. Only a good copy, or the sweep, gets rid of it, and each pass and each
 //! start of the worker gives it another chance.
 
@@ -11,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
-use ballpark_storage::{Segment, SegmentId};
-use rand::seq::SliceRandom;
+use ballpark_storage::{Kept, Segment, SegmentId, Store};
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
 use crate::WorkerNode;
@@ -84,6 +87,26 @@ impl WorkerNode {
         }
     }
 
+    /// The copies that count: without those that the disk no longer gives, and with those that it gives again.
+    pub(super) fn spot_checked(&self) -> Result<Vec<Kept>> {
+        for copy in self.store.list_quarantined()? {
+            _ = self.open_kept(copy.id);
+        }
+        let is_readable = |id| self.unless_unsound(id, self.require_readable(id).map(Some)).is_some();
+        let mut kept = self.store.list()?;
+        if kept.choose(&mut rand::rng()).is_some_and(|copy| !is_readable(copy.id)) {
+            kept.retain(|copy| is_readable(copy.id));
+        }
+        Ok(kept)
+    }
+
+    fn require_readable(&self, id: SegmentId) -> Result<()> {
+        if !self.store.keeps(id) {
+            return Ok(());
+        }
+        self.disk.watch_opening(|| Store::peek(&self.dir, id)).map(drop)
+    }
+
     /// The kept copy, or else a cached one.
     pub(super) fn open_copy(&self, id: SegmentId) -> Option<Arc<Segment>> {
         self.unless_unsound(id, self.open_kept(id)).or_else(|| self.cache.get(id))
@@ -92,7 +115,7 @@ impl WorkerNode {
     /// The same, with every byte checked. A cached one that fails is simply dropped.
     pub(super) fn verified_copy(&self, id: SegmentId) -> Option<Arc<Segment>> {
         let verified = |segment: Arc<Segment>| segment.verify().map(|()| segment);
-        let kept = self.open_kept(id).and_then(|kept| kept.map(verified).transpose());
+        let kept = self.require_readable(id).and_then(|()| self.open_kept(id)?.map(verified).transpose());
         let cached = || verified(self.cache.get(id)?).inspect_err(|_| self.cache.remove(id)).ok();
         self.unless_unsound(id, kept).or_else(cached)
     }

@@ -39,13 +39,23 @@ impl Attempts {
         }
         cancellation.abort_commit();
         if let Some(claims) = self.lost.checked_sub(WITHOUT_PRECEDENCE) {
-            let lasts = SHORTEST_CLAIM * (1 << claims.min(MOST_DOUBLINGS));
-            // If the catalog is in trouble, the attempt finds that out.
-            _ = coordinator
-                .catalog
-                .commit(Change::Precedence { table_id: self.table_id, mark: self.mark, lasts })
-                .await;
+            self.claim(coordinator, SHORTEST_CLAIM * (1 << claims.min(MOST_DOUBLINGS))).await;
         }
         Ok(())
+    }
+
+    /// A commit ends the claim by itself. This is for a correction that has failed, or has found nothing to do.
+    pub async fn end(self, coordinator: &Coordinator) {
+        if coordinator.catalog.referenced().is_claimed_by(self.table_id, self.mark) {
+            self.claim(coordinator, Duration::ZERO).await;
+        }
+    }
+
+    /// Only progress depends on it. If the catalog is in trouble, the next change finds that out.
+    async fn claim(&self, coordinator: &Coordinator, lasts: Duration) {
+        _ = coordinator
+            .catalog
+            .commit(Change::Precedence { table_id: self.table_id, mark: self.mark, lasts })
+            .await;
     }
 }

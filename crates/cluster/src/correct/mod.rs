@@ -95,6 +95,7 @@ impl Coordinator {
             }
         }
         .await;
+        attempts.end(self).await;
         own.delivery.clear_away().await;
         outcome
     }

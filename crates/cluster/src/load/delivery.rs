@@ -14,7 +14,8 @@
 //! Segments that exist already, as those of a staging table or of an undo, are *adopted*, and go through steps 3 and 4 alike.
 //!
 //! A compaction is delivered the same way, with another change to commit. But it is *optional*: a home whose disk is down
-//! to its reserve ends it, since going on would scatter the partition or leave it short of a copy.
+//! to its reserve ends it, since going on would scatter the partition or leave it short of a copy. A projection
+//! leaves the reserve alone too, but queries wait for it, so it passes such a home over as a load would.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -86,6 +87,8 @@ pub(crate) struct Delivery<'a, F> {
     /// The catalog's version when it began.
     since: u64,
     is_optional: bool,
+    /// Whether one home with no room for optional work ends it.
+    needs_its_homes: bool,
     /// Whether holders check every byte before they say that they have a segment.
     distrusts: bool,
     /// Whether a commit has had no reply.
@@ -115,6 +118,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             table,
             since,
             is_optional: false,
+            needs_its_homes: false,
             distrusts: false,
             is_in_doubt,
             parcels,
@@ -129,6 +133,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     pub fn optional(mut self) -> Self {
         self.is_optional = true;
+        self
+    }
+
+    pub fn only_to_its_homes(mut self) -> Self {
+        self.needs_its_homes = true;
         self
     }
 
@@ -282,6 +291,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     let is_short = parcel.holders.len() < snapshot.copies as usize;
                     return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
+                Err(error) if error.code == NO_ROOM && !self.needs_its_homes => failures.note(builder, error),
                 Err(error) if error.is_transient() && !self.gives_up_at(&error) => {
                     failures.note(builder, error)
                 }
@@ -327,7 +337,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                         confirmed.push(holder);
                     }
                     Ok(other) => failures.note(home, answered_by(&other)),
-                    Err(error) if error.code == NO_ROOM => return Err(error),
+                    Err(error) if error.code == NO_ROOM && self.needs_its_homes => return Err(error),
                     Err(error) => failures.note(home, error),
                 }
             }
@@ -540,12 +550,10 @@ impl Failures {
     fn too_few(self, hosts: usize, snapshot: &Snapshot) -> Error {
         let situation =
             format!("the rows must be on {} hosts, and {hosts} can take them", snapshot.hosts_needed());
-        if let Some((name, _)) = self.0.iter().find(|(_, error)| error.code == "disk_full") {
-            let advice = "free some space or add a worker";
-            return Error::transient(
-                "disk_full",
-                format!("{situation}: the disk of {name} is full; {advice}"),
-            );
+        let lacks_room = |error: &Error| ["disk_full", NO_ROOM].contains(&error.code.as_str());
+        if let Some((name, error)) = self.0.iter().find(|(_, error)| lacks_room(error)) {
+            let message = format!("{situation}: the disk of {name} is full; free some space or add a worker");
+            return Error::transient(&error.code, message);
         }
         let cause = self.0.values().next().map_or("the others do not answer", |error| &error.message);
         Error::transient("too_few_copies", format!("{situation}: {cause}; see `ballpark status`"))

@@ -63,7 +63,9 @@ impl<F: Fleet> Steward<'_, F> {
         for table in snapshot.stored_tables() {
             let merges = self.affordable(self.merges(table, &snapshot), table, &snapshot);
             if !merges.is_empty() {
-                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition()).optional();
+                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition())
+                    .optional()
+                    .only_to_its_homes();
                 let merged = self.merge(&delivery, table, &merges, &snapshot).await;
                 delivery.clear_away().await;
                 let mut most = self.most_merges.lock();

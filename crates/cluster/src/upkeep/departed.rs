@@ -1,7 +1,7 @@
 //! Copying the segments that have left their tables, for as long as an undo or a resumed query may need them.
 //!
 //! The catalog does not record where these go. They are put on their partition's homes, which is where an undo has them kept,
-//! and the sweep spares any copy of a file that the history has.
+//! or on the next in line for a home that cannot take them. The sweep spares any copy of a file that the history has.
 
 use std::sync::Arc;
 
@@ -54,23 +54,24 @@ impl<F: Fleet> Steward<'_, F> {
                 continue;
             }
             let seen = |worker: &Worker| survey.workers.get(&worker.name);
-            let is_present =
-                |worker: &Worker| seen(worker).is_some_and(|it| !it.is_away(now, self.options.away_after));
-            let can_take = |worker: &&Worker| {
-                let has_room = |room| room >= stored.info.bytes;
-                !sources.contains(&&worker.name)
-                    && seen(worker).is_some_and(|it| {
-                        !it.is_silent() && it.intake.is_open(now) && it.room.is_some_and(has_room)
-                    })
+            let can_have = |worker: &Worker| {
+                seen(worker).is_some_and(|it| {
+                    let can_take =
+                        it.intake.is_open(now) && it.room.is_none_or(|room| room >= stored.info.bytes);
+                    (can_take || sources.contains(&&worker.name)) && !it.is_away(now, self.options.away_after)
+                })
+            };
+            let is_due = |home: &&Worker| {
+                !sources.contains(&&home.name) && seen(home).is_some_and(|it| !it.is_silent())
             };
             let partition = home_partition(name, stored.info.partition, snapshot.partitions);
-            spares.extend(snapshot.homes_among(partition, is_present).into_iter().filter(can_take).map(
-                |home| Spare {
+            spares.extend(snapshot.homes_among(partition, can_have).into_iter().filter(is_due).map(|home| {
+                Spare {
                     from: Located::on(id, sources.iter().copied(), snapshot),
                     to: home.name.clone(),
                     bytes: stored.info.bytes,
-                },
-            ));
+                }
+            }));
         }
         status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
         spares

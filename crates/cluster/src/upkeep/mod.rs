@@ -10,7 +10,7 @@
 //! - `readers`: which snapshots it, and the log's checkpoints, must spare.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
-//! One coordinator does all this: the first by name that answers and can reach the catalog and the workers. That only saves
+//! One coordinator does all this: the first by name that has a sound disk and can reach the catalog and the workers. That only saves
 //! effort. There is no lease, and any number may believe that they lead, because every step is either
 //! harmless, like making a copy, or is checked where it lands: by the catalog's rules, or by the worker's
 //! custody of its files. A leader remembers nothing that its successor needs.
@@ -138,6 +138,8 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
             if !coordinator.has_caught_up() {
                 return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
             }
+            // Retentions and projections run exact queries, which need the disk.
+            coordinator.disk_fault().await.map_or(Ok(()), Err)?;
             let workers = coordinator.catalog.latest().await?.workers.clone();
             let silent = workers.values().filter(|worker| coordinator.is_silent(worker)).count();
             if 2 * silent > workers.len() && coordinator.verdict().await != Verdict::Stay {
@@ -175,11 +177,15 @@ impl Coordinator {
         }
     }
 
-    /// The reply of the first coordinator, among those named before this one, that could lead.
+    /// The reply of the first coordinator, among those named before this one, that could lead. All others rank before
+    /// one whose disk is at fault.
     async fn ask_seniors(&self) -> Option<Option<UpkeepStatus>> {
         let coordinators = self.catalog.known().coordinators.clone();
-        for (name, address) in coordinators.range(..self.name.clone()) {
-            if *address != self.address
+        let has_juniors = coordinators.keys().any(|name| *name > self.name);
+        let ranks_last = has_juniors && self.disk_fault().await.is_some();
+        for (name, address) in coordinators.iter() {
+            if (ranks_last || *name < self.name)
+                && *address != self.address
                 && !self.peers.is_silent(address)
                 && let Ok(status) = self.peers.call(address, &AskLeader(name.clone())).await
             {

@@ -158,7 +158,21 @@ impl Coordinator {
         self.doubt_if_behind();
     }
 
+    /// The others know one coordinator of each name, so they tell this one of no more changes. If it has a catalog of its
+    /// own, its next entry would also fork the log.
+    fn renounce_if_replaced(&self) {
+        if self.has_caught_up()
+            && let Some(address) = self.catalog.known().coordinators.get(&self.name)
+            && *address != self.address
+        {
+            let message =
+                format!("{} has been started again at {address}; use that one, and stop this one", self.name);
+            self.catalog.renounce(Error::transient("coordinator_replaced", message));
+        }
+    }
+
     fn doubt_if_behind(&self) {
+        self.renounce_if_replaced();
         if self.missed().is_some() || self.doubts.lost_number.load(Relaxed) >= self.catalog.known().version {
             self.catalog.standing().doubt();
         }

@@ -216,19 +216,18 @@ impl Coordinator {
     }
 
     /// What a few workers have been told. Another coordinator may have acknowledged a change, and failed to reach this one.
+    /// It need not be one that this one's log lists, since it may have been started on a catalog of its own in this one's place.
     pub(super) async fn recall_marks(&self) -> Vec<Marks> {
         let (snapshot, mut recalled) = (self.catalog.known(), Vec::new());
-        if snapshot.coordinators.keys().any(|name| *name != self.name) {
-            let asked = self.markers(&snapshot).into_iter().take(RECALLED_FROM + 1);
-            let replies: FuturesUnordered<_> = asked.map(|worker| self.order(worker, RecallMarks)).collect();
-            let mut replies = replies.filter_map(|reply| ready(reply.ok())).take(RECALLED_FROM);
-            let recalling = async {
-                while let Some(marks) = replies.next().await {
-                    recalled.push(marks);
-                }
-            };
-            let _ = timeout(RECALL_WITHIN, recalling).await;
-        }
+        let asked = self.markers(&snapshot).into_iter().take(RECALLED_FROM + 1);
+        let replies: FuturesUnordered<_> = asked.map(|worker| self.order(worker, RecallMarks)).collect();
+        let mut replies = replies.filter_map(|reply| ready(reply.ok())).take(RECALLED_FROM);
+        let recalling = async {
+            while let Some(marks) = replies.next().await {
+                recalled.push(marks);
+            }
+        };
+        let _ = timeout(RECALL_WITHIN, recalling).await;
         recalled
     }
 

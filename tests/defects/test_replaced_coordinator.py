@@ -1,0 +1,80 @@
+"""A coordinator that was given up for lost, and started again elsewhere on an empty catalog, is still there."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Refused, eventually
+from test_remnants import StillOpen
+
+
+def command_of(cluster, name):
+    return Path(f"/proc/{cluster.nodes[name]['pid']}/cmdline").read_text().split("\0")[:-1]
+
+
+def elsewhere(address):
+    return address.replace("127.0.0.1", "127.0.0.2")
+
+
+def with_moved(command, *flags):
+    return [elsewhere(word) if word.split("=")[0] in flags else word for word in command]
+
+
+def count(cluster, url):
+    """Or the refusal."""
+    try:
+        return cluster.sql("SELECT COUNT(*) FROM t", url=url)[0][0]
+    except (Refused, OSError) as refusal:
+        return str(refusal)
+
+
+@contextlib.contextmanager
+def replacement(cluster, *moved_flags):
+    """Yields the URL of a second coordinator-0, which is the only one that the workers join."""
+    own = [word for word in command_of(cluster, "coordinator-0") if not word.startswith(("--data-", "--catalog-dir"))]
+    folders = [f"--data-dir={cluster.folder}/new", f"--catalog-dir={cluster.folder}/new/catalog"]
+    commands = [with_moved(own, "--listen", "--clients") + folders]
+    for worker in ("worker-0", "worker-1"):
+        commands.append(with_moved(command_of(cluster, worker), "--join", *moved_flags))
+        cluster.kill(worker)
+    with contextlib.ExitStack() as afterwards:
+        for command in commands:
+            afterwards.callback(afterwards.enter_context(subprocess.Popen(command)).kill)
+        url = elsewhere(cluster.urls[0])
+        eventually(lambda: count(cluster, url) == 0)
+        yield url
+
+
+@pytest.fixture
+def cluster(up):
+    cluster = up("--workers 2 --partitions 1")
+    cluster.sql("CREATE TABLE t (k BIGINT)")
+    return cluster
+
+
+def test_FD11_a_coordinator_that_wakes_after_it_was_replaced_answers_no_more(cluster):
+    cluster.pause("coordinator-0")
+    with replacement(cluster) as url:
+        cluster.sql("CREATE TABLE u (k BIGINT)", url=url)
+        cluster.resume("coordinator-0")
+        # It may have been paused with an entry that no worker had yet.
+        refusals = ["coordinator_replaced", "catalog_forked"]
+        eventually(lambda: any(code in str(count(cluster, cluster.urls[0])) for code in refusals))
+        for rows in range(1, 4):
+            cluster.sql("INSERT INTO t VALUES (1)", url=url)
+            assert count(cluster, url) == rows
+            assert any(code in str(count(cluster, cluster.urls[0])) for code in refusals)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down"
+)
+def test_FD11_nor_does_one_that_reaches_no_worker(cluster):
+    cluster.pause("coordinator-0")
+    with replacement(cluster, "--listen") as url:
+        cluster.sql("INSERT INTO t VALUES (1)", url=url)
+        cluster.resume("coordinator-0")
+        for _ in range(10):
+            if count(cluster, cluster.urls[0]) == 0:
+                raise StillOpen
