@@ -6,6 +6,7 @@ Found by model testers of the clients and of SQL. Unless another is named, the t
 |---|---|---|---|
 | CA42 | A client that read 50 rows a second was cut off. | Its kernel reopens the window only once much of its buffer is free, so for minutes it looks like one that reads nothing. No setting of ours can tell them apart. | A PostgreSQL client has half an hour while its machine answers, and 30 s otherwise, or once it must leave. |
 | CA30, EC06 | With asyncpg, a parameter in arithmetic or in a call failed. | It took its neighbour's type or none, was described with a bare NULL, and its value then changed the column's type. | Its operator or function gives the type. A NULL of that type stands in. Numbers are sent in the type that was told, if that holds them. |
+| EC06 | With asyncpg, only a list of texts could be passed. | It looks any other array's type up by a query that the catalog cannot run. | `postgres/asyncpg.rs` answers it. |
 | EC05 | A list with two casts was refused. | It was bound once. | Each cast gets its own copy. |
 | CA45 | `GROUP BY $1` was a place only over HTTP. | Only `ORDER BY` had been mended. | Both are. |
 | CB12 | JDBC's `getSQLKeywords` and `getMaxColumnNameLength` failed. | The first has a text of over 4,096 bytes. `pg_type` lacked rows and `typlen`. | The first is answered from the parser's reserved words. |
@@ -24,7 +25,8 @@ Found by model testers of the clients and of SQL. Unless another is named, the t
 **No fix on the server.** W23: SQLAlchemy sends `a // b` as `a / b`, and `Float` as `FLOAT`. Ibis's backend for PostgreSQL sends `desc` with `nulls_first` as a bare `DESC`. Each text has DuckDB's meaning here when an analyst writes it,
 and the same driver carries both.
 
-**Left.** asyncpg learns an array's type by a recursive query over arrays, whose answer needs the type `"char"`. So it is still asked for lists as texts.
+**Left.** asyncpg is told a column's type before it sends a value, so `SELECT n * $1` of an integer cannot hold the product with 1.5. It fails, where PostgreSQL would cut the 1.5 down.
+In UTC it gets a stored instant as a naive time, and so is asked for one. Asked for a `timestamptz`, it would take that same naive time for its machine's, with no word.
 
 **Cost.** Describing a statement with untyped parameters plans it once more, and so does `CREATE VIEW`. Each PostgreSQL connection makes two system calls every 5 s.
 A PostgreSQL client that has stopped reading keeps its answer for half an hour, within its user's share of memory.

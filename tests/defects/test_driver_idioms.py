@@ -9,6 +9,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from decimal import Decimal
 from urllib.parse import urlsplit
 
 import ballpark
@@ -135,6 +136,21 @@ def test_a_parameter_that_is_computed_with_needs_no_cast(db, item, name, value, 
         while not reply.endswith(b"Z\0\0\0\5I"):
             reply += wire.recv(4096) or pytest.fail("the connection was closed")
     assert struct.pack("!hi", 1, len(wanted)) + wanted.encode() in reply, reply
+
+
+def test_asyncpg_can_look_up_the_type_of_a_list(db):
+    """Its query has a hundred lines, which begin and choose like this one."""
+    jit = "SELECT\n current_setting('jit') AS cur,\n set_config('jit', 'off', false) AS new"
+    assert db.execute(jit, prepare=True).fetchall() == [("off", "off")]
+    tree = "WITH RECURSIVE typeinfo_tree(oid) AS (SELECT oid FROM pg_type ti WHERE ti.oid = any($1::oid[])) SELECT 1"
+    db.pgconn.prepare(b"types", tree.encode())
+    found = db.pgconn.exec_prepared(b"types", [b"{1182}"])
+    row = {found.fname(at): found.get_value(0, at) for at in range(found.nfields)}
+    assert (found.ntuples, row.get(b"name"), row.get(b"elemtype")) == (1, b"_date", b"1082")
+
+
+def test_a_list_of_whole_numerics_may_be_long(db):
+    assert db.execute("SELECT kg FROM shops WHERE kg = ANY(%b)", [list(map(Decimal, range(5000)))]).fetchall() == [(7,)]
 
 
 def test_a_span_may_be_bound_as_a_bare_text(db):

@@ -90,7 +90,7 @@ def test_sqlalchemy_passes_a_format_and_a_unit(cluster):
         ("kg = $1::BIGINT", "int8", psycopg.types.numeric.Int8(3)),
         ("kg + $1 = 4", "numeric", psycopg.types.numeric.IntNumeric(1)),
         ("seen > $1", "timestamp", datetime.datetime(2026, 7, 1)),
-        ("kg = ANY($1)", "text[]", ["3"]),
+        ("kg = ANY($1)", "numeric[]", [Decimal(3)]),
     ],
 )
 def test_a_parameter_is_asked_for_in_the_type_of_its_place(db, condition, name, value):

@@ -6,6 +6,7 @@ use ballpark_sql::{ParameterType, TimeKind};
 use ballpark_storage::LogicalType;
 use pgwire::api::Type;
 
+use super::lists::ITEM_TYPES;
 use super::values::{literal, pg_type, read_numeric};
 
 pub struct Asked {
@@ -30,8 +31,11 @@ impl Asked {
         };
         let may_have_fraction = inferred.data_type.is_integer() && !inferred.is_demanded;
         let asked = if may_have_fraction { &Type::NUMERIC } else { &own };
-        // asyncpg would look any other type of array up in the catalog, by a query that is not answered.
-        Self { oid: if is_list { Type::TEXT_ARRAY.oid() } else { asked.oid() }, own: own.oid() }
+        let array = ITEM_TYPES
+            .into_iter()
+            .find(|(_, item)| item == asked)
+            .map_or(Type::TEXT_ARRAY, |(array, _)| array);
+        Self { oid: if is_list { array.oid() } else { asked.oid() }, own: own.oid() }
     }
 
     /// Of a value in the binary format.

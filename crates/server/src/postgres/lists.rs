@@ -10,7 +10,7 @@ use crate::gateway::check_length;
 use crate::text;
 
 /// The items of any other array are read as texts.
-const ITEM_TYPES: [(Type, Type); 13] = [
+pub const ITEM_TYPES: [(Type, Type); 13] = [
     (Type::BOOL_ARRAY, Type::BOOL),
     (Type::INT2_ARRAY, Type::INT2),
     (Type::INT4_ARRAY, Type::INT4),
@@ -52,7 +52,7 @@ pub fn items(array: Option<&[u8]>, oid: u32, is_binary: bool, cast_to: Option<&s
 /// As plain digits, a long list of them counts little toward the planner's limits.
 fn plain_integer(literal: &str) -> Option<&str> {
     let (digits, sql_type) = literal.strip_prefix("CAST('")?.split_once("' AS ")?;
-    let is_whole = ["INT)", "INTEGER)", "BIGINT)"].contains(&sql_type) || sql_type.ends_with(", 0)");
+    let is_whole = ["INT)", "INTEGER)", "BIGINT)"].contains(&sql_type) || sql_type.ends_with(", 0))");
     (is_whole && digits.parse::<i64>().is_ok()).then_some(digits)
 }
 

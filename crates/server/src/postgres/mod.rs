@@ -5,6 +5,7 @@
 //! messages and prepared statements of any size and number.
 
 mod asked;
+mod asyncpg;
 mod backend;
 mod cancel;
 mod command;
@@ -283,7 +284,10 @@ impl Conversation {
     async fn answer(&mut self, message: In) -> Result<()> {
         let reply = match message {
             In::Query(query) => return self.script(&query.query).await,
-            In::Parse(parse) => self.parse(parse)?,
+            In::Parse(mut parse) => {
+                asyncpg::simplify(&mut parse);
+                self.parse(parse)?
+            }
             In::Bind(bind) => self.bind(bind).await?,
             In::Describe(it) if it.target_type == TARGET_TYPE_BYTE_STATEMENT => {
                 self.describe_statement(&it.name.unwrap_or_default()).await?
