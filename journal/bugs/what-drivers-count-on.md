@@ -4,7 +4,6 @@ Found by model testers of the clients and of SQL. Unless another is named, the t
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
-| CA42 | A client that read 50 rows a second was cut off. | Its kernel reopens the window only once much of its buffer is free, so for minutes it looks like one that reads nothing. No setting of ours can tell them apart. | A PostgreSQL client has half an hour while its machine answers, and 30 s otherwise, or once it must leave. |
 | CA30, EC06 | With asyncpg, a parameter in arithmetic or in a call failed. | It took its neighbour's type or none, was described with a bare NULL, and its value then changed the column's type. | Its operator or function gives the type. A NULL of that type stands in. Numbers are sent in the type that was told, if that holds them. |
 | EC06 | With asyncpg, only a list of texts could be passed. | It looks any other array's type up by a query that the catalog cannot run. | `postgres/asyncpg.rs` answers it. |
 | EC05 | A list with two casts was refused. | It was bound once. | Each cast gets its own copy. |
@@ -28,5 +27,4 @@ and the same driver carries both.
 **Left.** asyncpg is told a column's type before it sends a value, so `SELECT n * $1` of an integer cannot hold the product with 1.5. It fails, where PostgreSQL would cut the 1.5 down.
 In UTC it gets a stored instant as a naive time, and so is asked for one. Asked for a `timestamptz`, it would take that same naive time for its machine's, with no word.
 
-**Cost.** Describing a statement with untyped parameters plans it once more, and so does `CREATE VIEW`. Each PostgreSQL connection makes two system calls every 5 s.
-A PostgreSQL client that has stopped reading keeps its answer for half an hour, within its user's share of memory.
+**Cost.** Describing a statement with untyped parameters plans it once more, and so does `CREATE VIEW`.

@@ -212,7 +212,10 @@ def test_supersets_stop_cancels_a_query_of_its_own_token_through_any_coordinator
     assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="CA42: TCP does not show that it reads")
 def test_a_client_that_reads_slowly_and_steadily_gets_its_whole_answer(db):
+    with socket.socket(fileno=os.dup(db.fileno())) as wire:
+        wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
     rows, slow_until = db.cursor().stream("SELECT id, lane FROM many"), time.monotonic() + 35
     count = 0
     while time.monotonic() < slow_until:

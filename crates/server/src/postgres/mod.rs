@@ -47,7 +47,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::door::{Held, Unfetched, Visitor};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
-use crate::listen::{DEAF, GREETING};
+use crate::listen::GREETING;
 use crate::text;
 use crate::weight::weighing;
 use cancel::Cancel;
@@ -67,8 +67,6 @@ const TIME_TO_COMMIT: Duration = Duration::from_secs(1);
 const TIME_TO_FETCH: Duration = Duration::from_secs(10);
 /// How long a change waits to see what comes after it.
 const TIME_TO_SYNC: Duration = Duration::from_secs(10);
-/// How long a client may take no rows, while its machine answers.
-const TIME_TO_READ: Duration = Duration::from_secs(1800);
 /// Of the values in a statement that is kept with its description.
 const MAX_KEPT_VALUE_BYTES: usize = 16 << 10;
 
@@ -97,7 +95,7 @@ impl Postgres {
         let mut conversation = Conversation {
             wire,
             told_zone: settings.time_zone().into(),
-            session: Session::new(self.gateway.clone(), earshot.clone(), token, pid, settings),
+            session: Session::new(self.gateway.clone(), earshot, token, pid, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
@@ -106,22 +104,10 @@ impl Postgres {
             held: visitor.hold(),
             unfetched: visitor.hold_rows(),
         };
-        let ended = tokio::select! {
-            ended = conversation.hold(visitor) => ended,
-            Err(error) = wait_for_slow_reads(&earshot, visitor) => Err(error),
-        };
+        let ended = conversation.hold(visitor).await;
         _ = conversation.session.roll_back();
         ended
     }
-}
-
-/// Drivers read a row only when their program asks for it, and a kernel makes room again only once much of its buffer is free. So
-/// for minutes a slow reader looks like none. A machine that is silent, or a client that must leave, gets no such patience.
-async fn wait_for_slow_reads(earshot: &Earshot, visitor: &Visitor) -> io::Result<()> {
-    while timeout(DEAF / 6, visitor.asked_to_leave()).await.is_err() {
-        earshot.0.set_tcp_user_timeout(Some(if earshot.has_client() { TIME_TO_READ } else { DEAF }))?;
-    }
-    earshot.0.set_tcp_user_timeout(Some(DEAF))
 }
 
 struct Conversation {
