@@ -14,3 +14,5 @@ a load. With every worker up, the count was 1,000 for 1,005.
 **Cost.** With the flag and two hosts down, a coordinator starts 2 s later. A worker that is down, paused or cut off until then is still overruled.
 
 **Who tried to break it.** A second engineer, who did not write it, gave the flag to two coordinators at once, on a catalog that was old and not empty, with one stale witness among four workers. Both had the load.
+
+**Why the rest stays (W02).** The flag is the operator's word that the silent workers are gone for good. One that is paused or cut off sends exactly what a dead one does, which is nothing. To wait for it would leave no way to go on after a real loss.

@@ -11,7 +11,7 @@ coordinator's own disk and those of other workers were current.
 workers on up to seven hosts (`cluster/witness/marks`). One that was away is told when it returns. While any node's mark is not in the log, the
 coordinator answers and commits nothing, and says which workers to start. `--trust-catalog` gives the change up, and clears the marks.
 
-**What no fix can reach.** Take hosts A, B and C, and two runs.
+**What marks cannot reach.** Take hosts A, B and C, and two runs.
 
 1. The cluster is stopped. It is started without B.
 2. The cluster is stopped, and the disks of the catalog, the coordinators and A are snapshotted. It is started without C, takes a load, and is stopped.
@@ -22,7 +22,7 @@ So whatever the nodes do, they do the same in both.
 In the first, every partition has two copies in reach, and the third promise requires an answer. In the second, that answer lacks the load.
 The only other way out is to refuse the load, or the start before it, for want of C. That is again a cluster that stops for one machine.
 
-Not counting a witness that has restarted is the choice to wait in both runs. It was set aside: after any loss of power, one machine that does
+Not counting a witness that has restarted is the choice to wait in both runs. It was at first set aside: after any loss of power, one machine that does
 not come back would keep the cluster down, and of 400 there is always one. The second run takes the loss of both copies of a load, one of them
 silently, and of every other record of it. When B returns the coordinators stop with `catalog_forked`, and no file has been removed.
 
@@ -44,8 +44,12 @@ a service outside the cluster, and Ballpark assumes neither. A catalog whose mem
 a load goes to B and C, the catalog and the coordinators are put back, and A starts alone. A was told nothing in either. The first must answer, and the second
 must take its load, since only one of its three machines was down.
 
+**The choice.** A right answer comes first, so the answers go, at a cold start only (W09, W10). If no worker that answers has been running since the cluster last served, a starting
+coordinator waits for every witness, or for `--trust-catalog`. That costs the third promise's answer in the first run: after a loss of all power, one witness that does not come back
+keeps the cluster down until an operator speaks. Of 400 machines, seven are witnesses. What is left is a worker that ran all along and was cut off for the load, while all the others were rolled back.
+
 **Test.** `test_D14_any_node_*` and `test_D14_a_load_that_every_witness_*` in tests/defects/test_catalog.py. The second run is
-`test_a_load_is_not_missed_when_*[file_system]`, which is expected to fail. The test of a fork in `rollback.rs` says that every disk that is up is as old as the catalog. It
+`test_a_load_is_not_missed_when_*[file_system]`, whose first start without a host has the operator's word. The test of a fork in `rollback.rs` says that every disk that is up is as old as the catalog. It
 now removes the marks too, or that would be untrue and there would be no fork. So does the test in `catalog.rs` of what plain etcd would do. Their assertions are the same.
 
 **Cost.** Each acknowledgment waits for one more round of calls and syncs, after the mirrors: for a slow worker, at most 0.5 s. Each node's folder has one more
@@ -56,5 +60,5 @@ catalogs, and emptied or rolled back the catalog, with a worker down or the coor
 rows, and the cluster always served again. The argument above first said that equal bytes make equal disks, and the tester showed that [a copy can be
 told](d14-a-folder-put-back.md).
 
-**An attempt (W09, W10).** [This patch](d14-waiting-at-a-cold-start.patch) has a cold start wait for every witness, and both expected failures then pass. It is not applied yet. Three Rust tests demand a cold start
-without a host (`power.rs`, and two of `rollback.rs`) and need the operator's word in their set-up, and nobody else has checked its changes to five Python tests.
+**Tests that had a cold start without a host** now give the operator's word in their set-up: `power.rs`, the fork in `rollback.rs`, and four in test_catalog.py. One in `rollback.rs` asserts the wait instead,
+and one in test_quorums.py keeps a worker running.

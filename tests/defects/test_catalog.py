@@ -50,6 +50,19 @@ def change_node(cluster, name, **fields):
     (cluster.dir / "cluster.json").write_text(json.dumps(described))
 
 
+def start_on_trust(cluster, *workers):
+    """A cold start without a host takes the operator's word. The coordinator that is left running does not have it."""
+    flags = cluster.nodes["coordinator-0"]["flags"]
+    change_node(cluster, "coordinator-0", flags=[*flags, "--trust-catalog"])
+    for name in (*workers, "coordinator-0"):
+        cluster.start(name)
+    eventually(lambda: all('"ready"' in cluster.log(name).rsplit('"starting"', 1)[1] for name in workers))
+    cluster.kill("coordinator-0")
+    change_node(cluster, "coordinator-0", flags=flags)
+    cluster.start("coordinator-0")
+    eventually(lambda: listens(cluster) and count_or_none(cluster))
+
+
 def test_D09_workers_that_were_displaced_as_witnesses_know_of_those_who_displaced_them(up):
     """The new workers are down when the old catalog comes back, so only the old ones can tell of them."""
     cluster = up("--workers 2 --copies 2")
@@ -704,19 +717,18 @@ def test_D13_a_coordinator_that_could_not_be_told_of_a_load_hears_of_it_from_the
 
 
 @pytest.mark.apart
-@pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
+@pytest.mark.parametrize("keep", [shutil.copy2, os.link], ids=["files", "file_system"])
 def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up, keep):
     """Every disk that is up has the bytes that it would have had there been no load, and one host is down. The coordinator's own is
     rolled back too, and the third worker was down for the load. Links keep the files themselves, as a snapshot of the file system
-    does. journal/bugs/d14-a-witness-rolled-back.md shows why that stays."""
+    does."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
     folders = [cluster.dir / "catalog", data_dir(cluster, "coordinator-0"), data_dir(cluster, "worker-0")]
     for folder in folders:
         shutil.copytree(folder, cluster.folder / f"old-{folder.name}", copy_function=keep)
-    for name in ("coordinator-0", "worker-0", "worker-1"):
-        cluster.start(name)
+    start_on_trust(cluster, "worker-0", "worker-1")
     cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
     for folder in folders:
@@ -754,15 +766,14 @@ def test_a_lost_catalog_is_not_made_again_on_the_word_of_one_worker_that_was_dow
 
 
 @pytest.mark.apart
-@pytest.mark.parametrize("keep", [shutil.copy2, pytest.param(os.link, marks=pytest.mark.xfail)], ids=["files", "file_system"])
+@pytest.mark.parametrize("keep", [shutil.copy2, os.link], ids=["files", "file_system"])
 def test_D14_a_load_is_not_missed_when_the_catalog_is_rolled_back_to_before_a_witness_joined_and_both_witnesses_are_down(up, keep):
     """The one worker that is up was down for the joining, so all that is up looks like a restart without one host."""
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 1000))
     cluster.manage("down")
     put_back = photograph(cluster, ["coordinator-0"], keep)
-    for name in ("coordinator-0", "worker-1"):
-        cluster.start(name)
+    start_on_trust(cluster, "worker-1")
     cluster.manage("add")
     cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
@@ -785,8 +796,7 @@ def test_D14_a_worker_whose_folder_is_a_copy_vouches_again_once_it_has_been_in_a
     eventually(lambda: all(file.read_bytes() != old for file, old in zip(files, before)))
     cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
-    for name in ("coordinator-0", *WORKERS[1:]):
-        cluster.start(name)
+    start_on_trust(cluster, *WORKERS[1:])
     assert eventually(lambda: count_or_none(cluster), 30) == 1005
 
 
@@ -995,9 +1005,8 @@ def test_a_mirror_with_a_change_that_was_never_acknowledged_stops_a_rolled_back_
             cluster.kill(name)
         assert unsafe.exception()
     put_back()
-    for name in ["coordinator-0", *WORKERS[1:]]:
-        cluster.start(name)
-    eventually(lambda: listens(cluster) and count_or_none(cluster) == 1000)
+    start_on_trust(cluster, *WORKERS[1:])
+    assert count(cluster) == 1000
     cluster.load("t", ids(1000, 1005))
 
     with contextlib.suppress(AssertionError):

@@ -54,7 +54,7 @@ def test_T01_dead_workers_and_a_lost_coordinator_do_not_stop_the_cluster(up):
 
 def test_T01_a_rollback_to_an_earlier_replica_set_misses_no_load(up):
     """Six of the first seven replicas miss the load, so only the change of the set can lead a coordinator to it."""
-    cluster = up(f"--workers 13 --copies 13 {SMALL} --coordinator-flag=--away-seconds=1")
+    cluster = up(f"--workers 14 --copies 14 {SMALL} --coordinator-flag=--away-seconds=1")
     cluster.load("t", ids(0, 1000))
     eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
     first = seven_replicas(cluster)[:6]
@@ -63,6 +63,10 @@ def test_T01_a_rollback_to_an_earlier_replica_set_misses_no_load(up):
         for name in dying:
             cluster.kill(name)
         last = seven_replicas(cluster, without=dying)
+    # One worker sleeps through the load and keeps running, so that this is no cold start, and a quorum decides.
+    (sleeper,) = {it["name"] for it in status(cluster)["workers"]} - {*first, *last}
+    cluster.pause(sleeper)
+    eventually(lambda: not any(it["up"] for it in status(cluster)["workers"] if it["name"] == sleeper))
     cluster.load("t", ids(1000, 1005))
 
     for name in ["coordinator-0", *last]:
@@ -70,6 +74,7 @@ def test_T01_a_rollback_to_an_earlier_replica_set_misses_no_load(up):
     put_back()
     for name in cluster.nodes:
         (data_dir(cluster, name) / "catalog-marks").unlink(missing_ok=True)
+    cluster.resume(sleeper)
     for name in ["coordinator-0", *first]:
         cluster.start(name)
     eventually(lambda: listens(cluster) and "catches up" in cluster.log("coordinator-0"))

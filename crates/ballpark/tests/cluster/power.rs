@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::files::{LAYOUT, TOTALS, eventually, hosts, rows};
 use crate::harness::{BINARY, Harness};
+use crate::rollback::trust_the_catalog;
 
 const CALLS: &str = "trace=/^(f(data)?sync|(mkdir|link|rename)(at2?)?)$";
 
@@ -90,7 +91,8 @@ fn an_acknowledged_load_outlives_whatever_was_not_synced() -> Result<()> {
 
     Unsynced::after(&fs::read_to_string(&trace)?, acknowledged).lose(dir)?;
     assert_eq!(hosts(&harness, &[])?, copies);
-    // Either host will do, before the other can make up for anything.
+    // Either host will do, before the other can make up for anything. A cold start without one takes the operator's word.
+    trust_the_catalog(&harness)?;
     for (worker, other) in [("worker-0", "worker-1"), ("worker-1", "worker-0")] {
         ["coordinator-0", worker].iter().try_for_each(|node| cluster.start(node))?;
         harness.check(TOTALS).with_context(|| format!("without {other}"))?;

@@ -58,10 +58,14 @@ fn answers(harness: &Harness) -> Result<()> {
     harness.check(TOTALS)
 }
 
-fn trust_the_catalog(harness: &Harness) -> Result<()> {
+pub fn trust_the_catalog(harness: &Harness) -> Result<()> {
+    set_flags(harness, &["--trust-catalog"])
+}
+
+fn set_flags(harness: &Harness, flags: &[&str]) -> Result<()> {
     let path = harness.cluster.dir().join("cluster.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path)?)?;
-    manifest["nodes"][0]["flags"] = json!(["--trust-catalog"]);
+    manifest["nodes"][0]["flags"] = json!(flags);
     Ok(fs::write(path, manifest.to_string())?)
 }
 
@@ -169,7 +173,16 @@ fn a_fork_is_found_out_and_an_operator_can_choose_a_history() -> Result<()> {
         fs::remove_file(harness.cluster.node(node)?.data_dir.join("catalog-marks"))?;
     }
 
+    // A cold start without a host takes the operator's word. The next start does not.
+    trust_the_catalog(&harness)?;
     start(&harness, &["coordinator-0", "worker-0", "worker-1"])?;
+    let log = harness.cluster.dir().join("logs/worker-0.log");
+    eventually("a worker has joined again", || {
+        Ok(fs::read_to_string(&log)?.matches("\"ready\"").count() > 1)
+    })?;
+    crash(&harness, &["coordinator-0"])?;
+    set_flags(&harness, &[])?;
+    start(&harness, &["coordinator-0"])?;
     eventually("the coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;
     // It may be refused, since the coordinator stops.
     let _ = harness.cluster.start("worker-2");
@@ -190,7 +203,7 @@ fn a_fork_is_found_out_and_an_operator_can_choose_a_history() -> Result<()> {
 }
 
 #[test]
-fn a_coordinator_serves_nobody_until_all_hosts_but_one_have_answered_or_it_is_told_to() -> Result<()> {
+fn a_cold_start_serves_nobody_until_all_hosts_have_answered_or_it_is_told_to() -> Result<()> {
     let harness = Harness::start("--workers 3")?;
     let old = OldDisks::take(&harness)?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
@@ -201,6 +214,9 @@ fn a_coordinator_serves_nobody_until_all_hosts_but_one_have_answered_or_it_is_to
     eventually("it says what it waits for", || Ok(fs::read_to_string(&log)?.contains("--trust-catalog")))?;
     assert!(harness.client().answer("SHOW TABLES").is_err());
     start(&harness, &["worker-2", "worker-1"])?;
+    eventually("it waits for the last", || Ok(fs::read_to_string(&log)?.contains("start worker-0 with")))?;
+    assert!(harness.client().answer("SHOW TABLES").is_err());
+    start(&harness, &["worker-0"])?;
     answers(&harness)?;
 
     harness.cluster.down()?;

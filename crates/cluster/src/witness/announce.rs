@@ -124,6 +124,7 @@ impl WorkerNode {
         let joining = async {
             self.join(coordinators).await?;
             is_joining.store(false, Relaxed);
+            self.marks.note_serving();
             joined();
             self.clock.keep().await;
             Ok(())

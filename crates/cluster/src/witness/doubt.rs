@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::hearing::{Hearing, Word};
+use super::hearing::Hearing;
 use super::marks::{ForgetMarks, Marks, NOTE_WITHIN};
 use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
@@ -320,6 +320,9 @@ impl Coordinator {
                 Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
                     lacking(version, &hearing, &snapshot)
                 }
+                Ok(Ok(snapshot)) if !self.has_caught_up() && hearing.is_cold_without_witnesses(&snapshot) => {
+                    too_few_heard(&hearing, &snapshot)
+                }
                 Ok(Ok(snapshot)) => {
                     match hearing.patience(&snapshot, self.may_have_lost_entries(&snapshot)) {
                         Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
@@ -471,7 +474,7 @@ impl Coordinator {
             // The last entry too, since a coordinator can fork the log without starting again.
             let (known, oldest) = (self.catalog.known().version, self.catalog.oldest());
             let after = known.saturating_sub(1).max(oldest);
-            let (excerpt, disk, marks, is_copy) = self.order(worker, ReadMirror { after }).await?;
+            let (excerpt, word, marks) = self.order(worker, ReadMirror { after }).await?;
             if excerpt.end() > known && adding.is_none() {
                 adding = Some(self.doubts.adding.read().await);
             }
@@ -500,7 +503,7 @@ impl Coordinator {
             }
             if excerpt.end() <= self.catalog.known().version {
                 self.weigh_word_of(worker, marks).await?;
-                let word = Word { disk: disk.clone(), has_mirror: excerpt.end() > 0, is_copy };
+                let disk = word.disk.clone();
                 self.doubts.hearing.lock().note(round, worker, word);
                 return Ok(disk);
             }

@@ -9,23 +9,27 @@
 //!
 //! Even then it gives the other workers a moment. A worker's disk may be as old as the catalog's, as when they share
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
+//! So at a *cold start*, when no process that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use ballpark_catalog::{ReplicaSet, Snapshot, Worker};
+use serde::{Deserialize, Serialize};
 
 use super::usual_witnesses;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// What is known of a worker that the catalog has caught up with.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Word {
     pub disk: String,
     pub has_mirror: bool,
     /// Its folder has been put back from a copy, which may be as old as the catalog.
     pub is_copy: bool,
+    /// It has been running since the cluster last served, so it knows more than a disk that was rolled back.
+    pub has_served: bool,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +72,13 @@ impl Hearing {
         } else {
             members
         }
+    }
+
+    /// Whether this is a cold start, at which a witness that has not answered may be the only one to know of a change.
+    pub fn is_cold_without_witnesses(&self, snapshot: &Snapshot) -> bool {
+        let is_witness =
+            |it: &&Worker| snapshot.replicas.spans_all_hosts() || snapshot.replicas.has_member(&it.name);
+        !self.words.values().any(|word| word.has_served) && self.unheard(snapshot).iter().any(is_witness)
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
@@ -141,7 +152,11 @@ mod tests {
     fn is_read_quorum(snapshot: &Snapshot, answers: impl Fn(&Worker) -> bool) -> bool {
         let mut hearing = Hearing::default();
         for worker in snapshot.workers.values().filter(|it| answers(it)) {
-            hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror: true, is_copy: false });
+            hearing.note(
+                0,
+                worker,
+                Word { disk: worker.disk.clone(), has_mirror: true, is_copy: false, has_served: true },
+            );
         }
         hearing.patience(snapshot, true).is_some()
     }
@@ -185,7 +200,11 @@ mod tests {
         let patience = |mirrors: &[bool]| {
             let mut hearing = Hearing::default();
             for (worker, &has_mirror) in workers.iter().zip(mirrors) {
-                hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror, is_copy: false });
+                hearing.note(
+                    0,
+                    worker,
+                    Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true },
+                );
             }
             hearing.patience(&snapshot, true)
         };

@@ -15,6 +15,7 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use ballpark_catalog::{Fingerprint, LAPSE, Snapshot, Worker};
@@ -93,13 +94,19 @@ fn read(dir: &Path) -> Option<Held> {
 pub(crate) struct MarksFile {
     dir: PathBuf,
     held: Mutex<Held>,
+    has_served: AtomicBool,
     written: Arc<tokio::sync::Mutex<Option<Held>>>,
 }
 
 impl MarksFile {
     pub fn open(dir: &Path) -> Self {
         let found = read(dir);
-        Self { dir: dir.into(), held: Mutex::new(found.unwrap_or_default()), written: Arc::new(found.into()) }
+        Self {
+            dir: dir.into(),
+            held: Mutex::new(found.unwrap_or_default()),
+            has_served: false.into(),
+            written: Arc::new(found.into()),
+        }
     }
 
     pub(super) fn get(&self) -> Marks {
@@ -109,6 +116,15 @@ impl MarksFile {
     /// Whether the folder may lack what this node was told.
     pub(super) fn is_copy(&self) -> bool {
         self.held.lock().is_copy
+    }
+
+    /// Whether this process has been part of a cluster that served. Otherwise all that it knows is from its disk.
+    pub(super) fn has_served(&self) -> bool {
+        self.has_served.load(Relaxed)
+    }
+
+    pub(super) fn note_serving(&self) {
+        self.has_served.store(true, Relaxed);
     }
 
     /// In memory, until the next [`Self::write`].
@@ -121,6 +137,7 @@ impl MarksFile {
     pub(super) fn bring_up_to(&self, news: Marks) {
         let mut held = self.held.lock();
         *held = Held { marks: held.marks.and(news), is_copy: false };
+        self.note_serving();
     }
 
     pub(super) fn forget(&self) {

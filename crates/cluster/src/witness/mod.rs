@@ -57,6 +57,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::doubt::Doubts;
+use self::hearing::Word;
 use self::marks::Marks;
 pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
@@ -101,8 +102,7 @@ struct ReadMirror {
 
 impl Request for ToWorker<ReadMirror> {
     const METHOD: &'static str = "read_mirror";
-    /// With the identity of the worker's disk, its marks, and whether its folder has been put back from a copy.
-    type Reply = (Excerpt, String, Marks, bool);
+    type Reply = (Excerpt, Word, Marks);
 }
 
 impl Request for ToWorker<Excerpt> {
@@ -127,13 +127,11 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     marks::routes(router, node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
-            let (is_copy, marks) = (node.marks.is_copy(), node.marks.get());
-            Ok((
-                node.on_mirror(move |node| async move { node.mirror.excerpt(after).await }).await?,
-                disk,
-                marks,
-                is_copy,
-            ))
+            let (is_copy, has_served, marks) =
+                (node.marks.is_copy(), node.marks.has_served(), node.marks.get());
+            let excerpt = node.on_mirror(move |node| async move { node.mirror.excerpt(after).await }).await?;
+            let word = Word { disk, has_mirror: excerpt.end() > 0, is_copy, has_served };
+            Ok((excerpt, word, marks))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
             let excerpt = request.if_for(&node)?;
@@ -376,7 +374,7 @@ impl Coordinator {
 
     /// The identity of the disk with which this worker is running at its address.
     pub(crate) async fn disk_of(&self, worker: &Worker) -> Result<String> {
-        Ok(self.order(worker, ReadMirror { after: u64::MAX }).await?.1)
+        Ok(self.order(worker, ReadMirror { after: u64::MAX }).await?.1.disk)
     }
 
     /// Gives up as soon as the worker is silent: another can answer for it.
