@@ -21,5 +21,5 @@ A second engineer, who did not write it, then read a batch every 0.7, 5 and 45 s
 a stopping coordinator for 31 s. The test that was replaced had been right, and what it asked of a stalled stream is now the one that is expected to fail. It had also
 read one stream beside a stalled one, and that is back.
 
-**Still open.** The limit was 30 s at all times, as promised, until that tester showed that a slow reader cannot be told from one that has stopped. Failing slow readers is worse than
-holding an answer, which counts against its own user. `test_a_flight_client_that_stops_reading_soon_loses_that_answer` is expected to fail.
+**After that (W60).** A slow reader cannot be told from one that has stopped, so neither is cut off at 30 s. But an answer of over a megabyte that has not been taken in 20 s moves to the disk, and is sent from
+there (`server/held.rs`). If the disk refuses it, it stays. `test_answers_that_a_flight_client_stops_reading_*` shows that its user is no longer refused, and that every row still comes.

@@ -52,5 +52,4 @@ Another found four that had taken under a second and had no end in 8 s: the `MAX
 Each guess about an aggregate had another side, so that part **is undone**: no aggregate is followed. The `having` case of `test_a_hot_key_is_dropped_by_whichever_*` shows it.
 A tester who did not write it ran those four again, and each gave DuckDB's answer in under a second, as at `5e9fd2e`.
 
-**What is left.** Any other computed key, such as `greatest(id, -5)`, stays where it was written, and a hot key out of an aggregate is moved. No statistic tells which value is hot, and to guess otherwise brings back `id % 2 * id`.
-Three cases of `test_a_hot_key_that_one_of_two_joins_*` in `tests/defects/test_remnants.py` are expected to fail.
+**What was left.** Any other computed key, such as `greatest(id, -5)`, and a hot key out of an aggregate. Those are [noticed as the query runs](a-hot-key-that-any-join-drops.md).

@@ -8,8 +8,8 @@ The count of `s` alone takes under a second.
 **Cause.** DataFusion holds a group's distinct values in one set, which cannot spill. It turns them into keys of a grouping only if all are of one expression, and no plain count stands beside them.
 
 **Fix.** An attempt that follows a shortage gives each such expression a grouping set of its own (`physical/tallies.rs`). At first only counts, sums, averages, extremes, `BOOL_AND` and `BOOL_OR` could stand
-beside them. Now any aggregate with no `ORDER BY` may, since it is whole in its group's plain row, and each set of a `ROLLUP`, `CUBE` or `GROUPING SETS` is treated alike.
-They are still held whole beside an aggregate with an `ORDER BY`, where a set is repeated, and where this would make over 256 sets. The test of the first is expected to fail.
+beside them. Now any aggregate may, since it is whole in its group's plain row, and each set of a `ROLLUP`, `CUBE` or `GROUPING SETS` is treated alike.
+Aggregates with an `ORDER BY`, repeated sets, and over 256 sets were at first left out (W74), with no need: a repeat's bits lie above the keys' in both steps.
 
 **Test.** `test_counts_of_distinct_values_spill_*` in `tests/defects/test_memory.py`. And `test_a_count_of_distinct_values_spills_*` there.
 With every attempt made to do this, 500 random mixes of aggregates and sets, some over no rows, equalled DuckDB.

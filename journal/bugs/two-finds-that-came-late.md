@@ -1,7 +1,7 @@
 # Two finds that came late
 
-**Found by.** A tester who was attacking the fixes of SQL. Both are open, have no test, and were there at `5e9fd2e` too.
+**Found by.** A tester who was attacking the fixes of SQL. Both were there at `5e9fd2e` too.
 
-**Two slow queries.** Of 1,397 random ones on tables of 20,000 to 60,000 rows with projections, one took 16 s and one over 20 s. Each joins a table to a grouped subquery of itself, beside an `EXISTS` or a `NOT IN` on the same key. The cause is not known.
+**Two slow queries.** Of 1,397 random ones on tables of 20,000 to 60,000 rows with projections, one took 16 s and one over 20 s. Each joins a table to a grouped subquery of itself, beside an `EXISTS` or a `NOT IN` on the same key. [A likely cause is mended](an-exists-tried-every-pair.md).
 
 **A sound file is refused.** A Parquet file with a categorical column of 16 fixed bytes fails its load, as damaged. Nothing is stored.

@@ -286,3 +286,13 @@ def test_J10_a_projection_does_not_outlive_its_key_and_hold_up_its_table(up):
     cluster.run("grow", 8)
     for table in ("control", "sales"):
         eventually(lambda: "8 of 8 segments" in plan(cluster, f"SELECT SUM(id) FROM {table}", without=["projections"]), 30)
+
+
+def test_AD04_a_shuffled_join_ends_though_some_of_its_streams_have_no_rows_to_build_on(up):
+    cluster = up()
+    columns = "i AS id, DATE '2025-01-01' + (hash(i) % 365)::INT AS day, (i % 1000)::DECIMAL(10, 2) AS price"
+    cluster.load("orders", f"SELECT {columns} FROM range(3000000) AS rows(i)", "--shard-key id")
+    cluster.load("months", "SELECT make_date(2025, i + 1, 1) AS start, i // 3 + 1 AS quarter FROM range(12) AS rows(i)")
+    rows = "months m LEFT JOIN orders o ON date_trunc('month', o.day) = m.start"
+    for wanted in ["quarter = 1", "quarter = 2", "quarter = 3", "quarter = 4", "start = '2025-02-01'"] * 2:
+        cluster.check(f"SELECT start, MAX(day), SUM(price) FROM {rows} WHERE {wanted} GROUP BY 1", seconds=60)

@@ -22,6 +22,9 @@ def cluster(module_up):
         "LAST_VALUE(rare IGNORE NULLS) OVER (PARTITION BY id % 2 ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING)",
         "FIRST_VALUE(rare IGNORE NULLS) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
         "NTH_VALUE(rare, 5 IGNORE NULLS) OVER (ORDER BY id)",
+        "SUM(DISTINCT cents) OVER (ORDER BY id)",
+        "AVG(DISTINCT cents / 4) FILTER (WHERE kind > 1) OVER (PARTITION BY id % 2 ORDER BY id)",
+        "STDDEV(DISTINCT cents * kind) OVER (ORDER BY id // 3)",
     ],
 )
 def test_a_frame_is_not_searched_again_for_each_row(cluster, call):

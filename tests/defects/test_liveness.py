@@ -29,7 +29,7 @@ ROWS = """SELECT i AS id, i % 10 AS a, (hash(i) % 100000)::INT AS h, (i % 1000):
 WIDE = "SELECT " + ", ".join(f"i % {n + 2} AS c{n}" for n in range(200)) + " FROM range(1000) r(i)"
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM r) SELECT COUNT(*) AS n FROM r"
 LONG_LIST = "SELECT SUM(x) FROM t WHERE id IN (" + ",".join(map(str, range(0, 280000, 2))) + ")"
-SLOW_BOUNDS = """SELECT MAX(w) FROM (SELECT VAR_POP(DISTINCT m_low + h) OVER (ORDER BY h) AS w
+SLOW_BOUNDS = """SELECT MAX(w) FROM (SELECT SUM(levenshtein(repeat(m_low::TEXT, 100), repeat(h::TEXT, 100))) OVER (ORDER BY h) AS w
                  FROM (SELECT h, AVG(x) AS m FROM t GROUP BY 1) d) e"""
 # A node that passes this many MiB is killed by the test, to spare the machine.
 GUARD = 2500

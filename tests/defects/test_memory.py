@@ -107,6 +107,14 @@ def test_long_lists_that_come_together_are_planned_in_turn(up):
         assert peak_mib(cluster) < 512
 
 
+def test_long_lists_that_come_together_are_run_in_turn_too(start):  # noqa: F811
+    cluster = small_cluster(start)
+    sql = f"SELECT STDDEV((x IN ({values(100_000)}))::INT) FROM t GROUP BY CUBE (y, d)"
+    with ThreadPoolExecutor(6) as pool:
+        assert list(pool.map(lambda _: ask(cluster, sql, seconds=300), range(6))) == [[[0.5]] * 4] * 6
+    assert cluster.peak["coordinator-0"] <= 512
+
+
 @pytest.mark.parametrize(
     "path, body",
     [
@@ -166,12 +174,21 @@ def test_a_flight_client_may_read_slowly_and_one_that_stops_keeps_no_coordinator
     del stalled, unread
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception)
-def test_a_flight_client_that_stops_reading_soon_loses_that_answer(flying):
-    forgotten, _ = flying[1]()
-    time.sleep(60)
-    with pytest.raises((flight.FlightError, pa.ArrowException)):
-        forgotten.read_all()
+def test_answers_that_a_flight_client_stops_reading_soon_leave_the_memory_and_stay_whole(up):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i AS id FROM range(14000) r(i)")
+    sql = "SELECT id, nullif(id % 3, 0) = 1 AS flag, repeat('x', 1000) || id AS s FROM t ORDER BY id"
+    options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {cluster.token}".encode())])
+    small_window = [("grpc.http2.bdp_probe", 0)]
+    with killed_afterwards(cluster), flight.connect(cluster.urls[0].replace("http", "grpc"), generic_options=small_window) as client:
+        unread = []
+        with pytest.raises(pa.ArrowException, match="have not been read"):
+            for _ in range(20):
+                unread.append(client.do_get(flight.Ticket(command("TicketStatementQuery", sql)), options))
+        eventually(lambda: time.sleep(2) or isinstance(ask(cluster, sql), list))
+        wanted = cluster.duckdb.execute(sql).fetchall()
+        for rows in unread:
+            assert list(zip(*rows.read_all().to_pydict().values())) == wanted
 
 
 def test_a_reader_who_reads_is_not_refused_for_the_answers_before(up):
@@ -227,11 +244,11 @@ def test_a_count_of_distinct_values_spills_beside_a_median(start):  # noqa: F811
     cluster.check("SELECT COUNT(DISTINCT s), MEDIAN(a) FILTER (WHERE id < 100) FROM t", seconds=300)
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_count_of_distinct_values_spills_beside_an_ordered_aggregate(start):  # noqa: F811
     cluster = start("--workers 2 --layout fixed --worker-flag=--exact-memory=32 --coordinator-flag=--exact-memory=32")
     cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
     cluster.check("SELECT COUNT(DISTINCT s), STRING_AGG(s, ',' ORDER BY id) FILTER (WHERE id < 3) FROM t", seconds=300)
+    cluster.check("SELECT COUNT(DISTINCT s) FROM t GROUP BY GROUPING SETS ((a // 10), (a // 10))", seconds=300)
 
 
 def test_a_count_of_distinct_values_spills_under_a_rollup(start):  # noqa: F811
@@ -239,3 +256,11 @@ def test_a_count_of_distinct_values_spills_under_a_rollup(start):  # noqa: F811
     cluster.load("t", ROWS.format(1_500_000), "--shard-key id")
     rows = "(SELECT NULLIF(a % 2, 0) AS k, s, x FROM t)"
     cluster.check(f"SELECT k, GROUPING(k), COUNT(DISTINCT s), COUNT(*), MAX(x) FROM {rows} GROUP BY ROLLUP (k)", seconds=300)
+
+
+def test_an_aggregate_over_whole_partitions_spills(start):  # noqa: F811
+    cluster = start("--workers 1 --layout fixed --worker-flag=--memory=512 --coordinator-flag=--memory=512")
+    cluster.load("t", "SELECT i AS id, nullif(i % 2, 0) AS k FROM range(600000) r(i)", "--shard-key id")
+    calls = "SUM(id) OVER (PARTITION BY k) AS part, COUNT(*) OVER () AS n, MAX(s) OVER () AS top"
+    rows = f"SELECT s, {calls} FROM (SELECT *, repeat('x', 1000) || id AS s FROM t)"
+    assert cluster.sql(f"SELECT MAX(part), MIN(n), SUM((s = top)::INT) FROM ({rows})") == [[300_000**2, 600_000, 1]]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::{Error, Result};
@@ -19,6 +20,13 @@ use bytes::Bytes;
 use crate::copies::Find;
 use crate::health::AskHealth;
 use crate::{Coordinator, Located, WorkerNode};
+
+impl Coordinator {
+    /// See [`Lanes::on_disk`].
+    pub async fn on_disk(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        self.exact.on_disk(rows).await
+    }
+}
 
 #[async_trait]
 impl Cluster for Coordinator {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
+use ballpark_sql::{Moved, fully_reduced, may_drop_pairs, with_totals_joined};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -28,6 +29,8 @@ use crate::{Sink, answer};
 const REPORT_EVERY: (Duration, usize) = (Duration::from_millis(200), 64);
 /// It slows down while members wait for their turns.
 const OPENING_POLL: Range<Duration> = Duration::from_millis(3)..Duration::from_millis(100);
+/// A join may list so many pairs on a node, and so many for each row of its share of the largest input, before a reduction is worth its cost.
+const SPARE_PAIRS: (u64, u64) = (1 << 23, 8);
 
 /// What all the attempts of a query share.
 pub struct Shared<'a> {
@@ -47,9 +50,20 @@ pub struct Attempt<'a> {
     pub pieces: Arc<Pieces>,
     pub members: &'a [String],
     pub manner: Manner,
+    pub joins: Joins,
     /// No member can have a checkpoint yet.
     pub is_first: bool,
     pub was_crowded: bool,
+}
+
+/// What an attempt does about joins that list the pairs of a hot key.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Joins {
+    /// It ends if one lists very many.
+    Watched,
+    /// It first drops every row that any of them would.
+    Reduced(Moved),
+    AsTheyAre,
 }
 
 pub enum Outcome {
@@ -119,10 +133,19 @@ impl Attempt<'_> {
             (self.pieces.clone(), plan.clone(), results.clone(), sandbox.spill.clone());
         let (vouching, order) = (members.clone(), self.query.order.clone());
         let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
+        let share = fractions.largest_input() / network.workers.max(1) as u64;
+        let (joins, is_frugal) = (self.joins, self.manner != Manner::Quick);
         let work = async move {
-            let planner = setting.into_planner(known, pieces);
+            let logical = match joins {
+                Joins::Reduced(moved) => fully_reduced(plan.logical.clone(), moved).map_err(Error::bug)?,
+                Joins::Watched | Joins::AsTheyAre => plan.logical.clone(),
+            };
+            let logical = if is_frugal { with_totals_joined(logical)? } else { logical };
+            let is_watched = joins == Joins::Watched && may_drop_pairs(&logical);
+            let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
+            let planner = setting.into_planner(known, pieces, spare_pairs);
             let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };
-            let rows = steps.start(with_inputs(&plan)?, schema.clone(), order).await?;
+            let rows = steps.start(with_inputs(logical, &plan)?, schema.clone(), order).await?;
             answer::whole(rows, schema, &disk).await
         };
         let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));

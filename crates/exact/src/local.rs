@@ -16,9 +16,14 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::answer;
+use crate::mapped::{checked_pieces, is_mapped, unmapped_bytes};
 use crate::node::{Asker, Sandbox, Spill};
-use crate::physical::{YieldAfterJoins, stoppable, with_small_sets};
+use crate::physical::{YieldAfterJoins, copied, stoppable, with_small_sets};
 use crate::query::{Crowding, Lane, Lanes};
+use crate::spool::Spool;
+
+const ROWS_AT_A_TIME: usize = 8 << 10;
+const LEAST_MOVED_BYTES: usize = 1 << 20;
 
 /// The memory and the disk that such work may use.
 pub struct Room {
@@ -47,7 +52,25 @@ impl Lanes {
         self.small.run(asker, work).await
     }
 
-    /// The same for a list of tables or the like, which waits behind no query.
+    /// The same rows as views of files, unless that would free next to nothing.
+    pub async fn on_disk(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        if rows.num_rows() == 0
+            || rows.columns().iter().any(is_mapped)
+            || unmapped_bytes(&rows) < LEAST_MOVED_BYTES
+        {
+            return Ok(rows);
+        }
+        let allowance = self.small.allowance.clone();
+        let write = move || {
+            let (_, disk) = allowance.grant()?;
+            let mut spool = Spool::new(rows.schema(), &disk)?;
+            checked_pieces(rows, ROWS_AT_A_TIME).try_for_each(|piece| spool.push(&copied(&piece?)?))?;
+            spool.finish()
+        };
+        tokio::task::spawn_blocking(write).await.map_err(Error::bug)?
+    }
+
+    /// As [`Self::compute`], for a list of tables or the like, which waits behind no query.
     pub async fn list<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,

@@ -88,7 +88,7 @@ fn copied(buffer: &Buffer, part: Range<usize>) -> Result<Buffer> {
     Ok(Buffer::from(copy).slice_with_length(start % BLOCK_BYTES, part.len()))
 }
 
-fn is_mapped(array: &ArrayRef) -> bool {
+pub fn is_mapped(array: &ArrayRef) -> bool {
     match array.as_string_view_opt() {
         Some(texts) => file_of(texts.views().inner()).is_some(),
         None => array.data_type().is_primitive() && file_of(&array.to_data().buffers()[0]).is_some(),

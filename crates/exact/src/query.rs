@@ -10,19 +10,20 @@ use ballpark_catalog::Snapshot;
 use ballpark_error::{DISK_STUCK, Error, Kind, Result};
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
+use ballpark_sql::Moved;
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::attempt::{Attempt, Outcome, Shared};
+use crate::attempt::{Attempt, Joins, Outcome, Shared};
 use crate::node::{
     Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED, NODE_IS_FULL,
     TOO_LARGE_TO_SPILL, Turns, VERDICTS, too_large_to_spill,
 };
 use crate::optimize::Network;
-use crate::physical::Manner;
+use crate::physical::{Manner, TOO_MANY_PAIRS};
 use crate::scan::{Fractions, Pieces, SMALL_ROWS};
 use crate::{Cluster, Progress};
 
@@ -185,8 +186,15 @@ impl Query<'_> {
                 members.retain(|member| !tactics.estranged.contains(member));
                 let (query, manner, is_first) = (&self.shared, tactics.manner, std::mem::take(&mut is_first));
                 let (pieces_now, was_crowded) = (pieces.clone(), tactics.crowding.is_felt());
-                let attempt =
-                    Attempt { query, pieces: pieces_now, members: &members, manner, is_first, was_crowded };
+                let attempt = Attempt {
+                    query,
+                    pieces: pieces_now,
+                    members: &members,
+                    manner,
+                    joins: tactics.joins,
+                    is_first,
+                    was_crowded,
+                };
                 let mut trusted = pieces.holders();
                 trusted.retain(|holder| !tactics.estranged.contains(*holder));
                 let outcome = tokio::select! {
@@ -357,6 +365,7 @@ struct Tactics {
     /// Workers that could not reach another member, or be reached by one, and those with too little memory or a bad disk.
     estranged: HashSet<String>,
     manner: Manner,
+    joins: Joins,
     setbacks: u32,
     crowding: Crowding,
 }
@@ -368,6 +377,7 @@ impl Tactics {
             members_at_first: Some(members),
             estranged: HashSet::new(),
             manner: Manner::Quick,
+            joins: Joins::Watched,
             setbacks: 0,
             crowding: Crowding::default(),
         }
@@ -395,6 +405,7 @@ impl Tactics {
                     self.members = members / 2;
                 }
             }
+            Kind::User if error.code == TOO_MANY_PAIRS => self.joins = Joins::Reduced(Moved::All),
             Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
                 self.manner = Manner::Frugal;
             }
@@ -421,6 +432,19 @@ impl Tactics {
             Kind::Bug if members > 0 => {
                 tracing::warn!(%error, "a distributed plan failed, so the coordinator will run it alone");
                 self.members = 0;
+            }
+            // A reduction takes memory and disk of its own.
+            _ if matches!(self.joins, Joins::Reduced(_))
+                && (error.kind == Kind::Bug
+                    || [OUT_OF_MEMORY, TOO_LARGE, TOO_LARGE_TO_SPILL].contains(&error.code.as_str())) =>
+            {
+                tracing::warn!(%error, "a reduced plan failed, so its joins will run as they are");
+                (self.joins, self.members) =
+                    (Joins::AsTheyAre, self.members_at_first.unwrap_or(self.members));
+            }
+            // It may have computed a key of a row that the query drops before that.
+            Kind::User if self.joins == Joins::Reduced(Moved::All) => {
+                self.joins = Joins::Reduced(Moved::Safe)
             }
             Kind::User | Kind::Bug => return Err(error),
         }

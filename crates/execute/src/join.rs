@@ -16,6 +16,9 @@ use crate::steps::Sink;
 
 /// Indexing tens of millions of rows takes seconds, and a cancel must not wait for that.
 const ROWS_BETWEEN_STOPS: usize = 256 << 10;
+const FIRST_TRIES: usize = 8;
+/// A prime above any number of partners, so that its multiples reach each of them once.
+const STRIDE: usize = 6_949_403_093;
 
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
@@ -197,7 +200,11 @@ impl Index {
         } else {
             matched.append_n(left.rows(), false);
         }
-        if yields_pairs || join.condition.is_some() {
+        if let (false, Some(condition), Some(repeats)) = (yields_pairs, &join.condition, &self.repeats) {
+            repeats.search(&ids, from_row, &mut matched, &mut |pairs| {
+                sink(Frame::EMPTY).and_then(|()| self.satisfying(condition, left, pairs))
+            })?;
+        } else if yields_pairs || join.condition.is_some() {
             self.pairs(ids, &mut |mut pairs| {
                 if from_row > 0 {
                     let right = pairs.right.values();
@@ -321,6 +328,36 @@ impl Repeats {
             rows[starts[id as usize] as usize] = row as u32;
         }
         Self { starts, rows }
+    }
+
+    /// Marks each left row that has a partner, from `from_row` on, which `test` keeps. One is enough, so a row tries a few, and
+    /// then twice as many for as long as it finds none. They are taken in strides, since those that pass may all lie together.
+    fn search(
+        &self,
+        ids: &[u32],
+        from_row: u32,
+        matched: &mut BooleanBufferBuilder,
+        test: &mut dyn FnMut(Pairs) -> Result<Pairs>,
+    ) -> Result<()> {
+        let mut open = Vec::from_iter((0..ids.len()).filter(|&row| ids[row] != ABSENT));
+        let (mut tries, mut left, mut right) = (0..FIRST_TRIES, Vec::new(), Vec::new());
+        while let Some(&last) = open.last() {
+            for &row in &open {
+                let partners = self.of(ids[row]);
+                let place = |at| if partners.len() > FIRST_TRIES { at * STRIDE % partners.len() } else { at };
+                let tried = (tries.start..tries.end.min(partners.len())).map(|at| partners[place(at)]);
+                right.extend(tried.filter(|&partner| partner >= from_row));
+                left.resize(right.len(), row as u32);
+                if left.len() >= FRAME_ROWS || row == last {
+                    let [left, right] = [&mut left, &mut right].map(|rows| std::mem::take(rows).into());
+                    let kept = test(Pairs { left, right, whole: false })?;
+                    kept.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
+                }
+            }
+            open.retain(|&row| !matched.get_bit(row) && self.of(ids[row]).len() > tries.end);
+            tries = tries.end..tries.end + tries.end.min(FRAME_ROWS);
+        }
+        Ok(())
     }
 
     fn of(&self, id: u32) -> &[u32] {

@@ -26,6 +26,7 @@ mod sums;
 mod tally;
 mod texts;
 mod totals;
+mod waste;
 
 pub use ballpark_estimate::Sampling;
 pub use ballpark_finalize::Stop;
@@ -34,3 +35,4 @@ pub use lookup::Prepared;
 pub use program::{Program, Segments};
 pub use sample::{Extent, Focus, Remembered};
 pub use totals::{Blame, Contender, Counts, Partial, Rectangle, Totals};
+pub use waste::WASTED_PAIRS;

@@ -73,6 +73,26 @@ pub fn at_scan<'a>(recipe: &Recipe, step: &'a Step, value: &Scalar) -> Option<(S
     }
 }
 
+/// The one input that a column of a step is made from.
+pub fn input_of(recipe: &Recipe, step: &Step, column: usize) -> Option<usize> {
+    match step {
+        Step::Scan { input, .. } => Some(*input),
+        Step::Filter { input, .. } => input_of(recipe, input, column),
+        Step::Fold { input, .. } if input.joins().is_empty() => Some(input.driver()),
+        Step::Fold { input, keys, .. } => keys
+            .get(column)?
+            .columns()
+            .iter()
+            .map(|&at| input_of(recipe, input, at))
+            .all_equal_value()
+            .ok()?,
+        Step::Join(join) => match join.columns[column].checked_sub(join.left.types(recipe).len()) {
+            None => input_of(recipe, &join.left, join.columns[column]),
+            Some(at) => input_of(recipe, join.right.rows(recipe), at),
+        },
+    }
+}
+
 /// The column of the driver's table that a value is, unchanged.
 pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usize> {
     let (value, columns) = at_scan(recipe, step, value)?;

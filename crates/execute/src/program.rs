@@ -18,6 +18,7 @@ use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata, digest};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
 use crate::texts::Texts;
+use crate::waste::Waste;
 use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
@@ -31,6 +32,7 @@ pub struct Program {
     pub(crate) lookups: Arc<[OnceLock<Arc<Prepared>>]>,
     owners: Option<Arc<dyn Owners>>,
     pub(crate) remembered: Remembered,
+    pub(crate) waste: Arc<Waste>,
 }
 
 impl Program {
@@ -40,6 +42,7 @@ impl Program {
             lookups: vec![OnceLock::new(); recipe.lookups.len()].into(),
             owners: None,
             remembered,
+            waste: Waste::of(&recipe).into(),
             recipe,
         }
     }
@@ -178,6 +181,7 @@ impl Program {
             &self.recipe,
             self.lookups.iter().map(|lookup| lookup.get().cloned()).collect(),
             self.owners.as_deref(),
+            &self.waste,
             segments,
             stop,
         )

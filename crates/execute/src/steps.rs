@@ -25,6 +25,7 @@ use crate::sample::Batch;
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
 use crate::texts::Texts;
+use crate::waste::Waste;
 use crate::{Counts, Prepared, Segments, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
@@ -43,6 +44,7 @@ pub struct Runner<'a> {
     /// For each lookup, for each of its keys.
     records: Vec<Vec<Record>>,
     owners: Option<&'a dyn Owners>,
+    waste: &'a Waste,
     segments: &'a Segments,
     stop: Stop<'a>,
     /// At the owner of a key range, what the shuffled join yields.
@@ -77,6 +79,7 @@ impl<'a> Runner<'a> {
         recipe: &'a Recipe,
         lookups: Vec<Option<Arc<Prepared>>>,
         owners: Option<&'a dyn Owners>,
+        waste: &'a Waste,
         segments: &'a Segments,
         stop: Stop<'a>,
     ) -> Self {
@@ -87,6 +90,7 @@ impl<'a> Runner<'a> {
             lookups,
             records,
             owners,
+            waste,
             segments,
             stop,
             joined: RefCell::default(),
@@ -155,6 +159,7 @@ impl<'a> Runner<'a> {
         }
         let sink = &mut |frame: Frame| {
             (self.stop)()?;
+            self.waste.note(step, frame.rows())?;
             if frame.rows() > 0 || frame.ends_batch { above(frame) } else { Ok(()) }
         };
         match step {
@@ -362,6 +367,7 @@ impl<'a> Runner<'a> {
             texts: self.texts.filter(|texts| texts.input == *input),
         };
         let counts = scan.run(wanted.batch, wanted.at, fold, sink)?;
+        self.waste.note_read(*input, counts.read);
         self.counts.borrow_mut()[*input] += counts;
         Ok(())
     }

@@ -36,6 +36,7 @@ use tonic::{Code, Request, Response, Status};
 
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
+use crate::held::held_pieces;
 use crate::precision::{Precision, SETTINGS};
 use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
 use crate::{ipc, text};
@@ -161,7 +162,7 @@ impl FlightSqlService for Flight {
         }
         let whole = self.run(&sql, request.map(drop)).await?;
         let (schema, notice) = (whole.rows.schema(), whole.notice.clone().unwrap_or_default());
-        Ok(send(&schema, whole.into_pieces(), notice))
+        Ok(send(&schema, held_pieces(whole, self.0.coordinator.clone()), notice))
     }
 
     async fn do_put_statement_update(

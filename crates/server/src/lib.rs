@@ -11,6 +11,7 @@ mod door;
 mod earshot;
 mod flight;
 mod gateway;
+mod held;
 mod http;
 mod ipc;
 mod listen;

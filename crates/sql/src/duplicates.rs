@@ -2,12 +2,22 @@
 //!
 //! DataFusion's hash join lists every matching pair even where one would settle the matter, so `a.k IN (SELECT
 //! b.k ..)` costs the product of a key's rows on the two sides. With a hot key, that is billions.
+//!
+//! Under a further comparison, as in `EXISTS (.. WHERE b.k = a.k AND b.at > a.at)`, only a key's least and greatest values matter.
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::logical_expr::{Aggregate, Expr, JoinType, Limit, LogicalPlan, lit};
+use datafusion::common::{Column, Result};
+use datafusion::functions_aggregate::expr_fn::{max, min};
+use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
+use datafusion::logical_expr::{
+    Aggregate, Cast, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, binary_expr, lit,
+};
+use itertools::Itertools;
+
+use super::sieves::is_fixed;
 
 pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -18,6 +28,9 @@ pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         if asks_only_whether && !join.on.is_empty() && join.filter.is_none() && !columns.is_empty() {
             let keys = columns.into_iter().map(Expr::Column).collect();
             join.right = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(join.right, keys, Vec::new())?));
+        }
+        if asks_only_whether && let Some((right, filter)) = by_extremes(&join) {
+            (join.right, join.filter) = (right.into(), Some(filter));
         }
         // With nothing to match, one row says all. Every NOT IN under an OR asks so whether its subquery has any.
         let ignores_them = |test: &Expr| {
@@ -30,4 +43,54 @@ pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(LogicalPlan::Join(join)))
     })
     .data()
+}
+
+/// A subquery with one row for each key, and the condition on that, if all that is asked of its rows is one comparison.
+fn by_extremes(join: &Join) -> Option<(LogicalPlan, Expr)> {
+    let rows = join.right.schema();
+    let reads_them = |expr: &Expr| expr.column_refs().iter().any(|it| rows.has_column(it));
+    let tests = split_conjunction(join.filter.as_ref().filter(|it| !join.null_aware && !is_fixed(it))?);
+    let at = tests.iter().positions(|test| reads_them(test)).exactly_one().ok()?;
+    let Expr::BinaryExpr(test) = tests[at] else { return None };
+    let (theirs, op, ours) = match [&test.left, &test.right].map(|side| reads_them(side)) {
+        [true, false] => (&*test.left, test.op, &*test.right),
+        [false, true] => (&*test.right, test.op.swap()?, &*test.left),
+        _ => return None,
+    };
+    // A cast between these keeps the order, and so is left to the rows that have a partner.
+    let column = match theirs {
+        Expr::Cast(cast) => {
+            let types = [&cast.expr.get_type(rows).ok()?, cast.field.data_type()];
+            let keeps_order = types.iter().all(|it| it.is_numeric())
+                || matches!(types, [DataType::Date32, DataType::Timestamp(_, None)]);
+            cast.expr.try_as_col().filter(|_| keeps_order)?
+        }
+        _ => theirs.try_as_col()?,
+    };
+    let (value, of) =
+        (Expr::Column(column.clone()), rows.field(rows.maybe_index_of_column(column)?).data_type());
+    let is_ordered =
+        of.is_numeric() || of.is_string() || matches!(of, DataType::Date32 | DataType::Timestamp(..));
+    let ends = match is_ordered.then_some(op)? {
+        Operator::Lt | Operator::LtEq => vec![min(value.clone())],
+        Operator::Gt | Operator::GtEq => vec![max(value.clone())],
+        Operator::NotEq => vec![min(value.clone()), max(value.clone())],
+        _ => return None,
+    };
+    // A mark is named after the subquery's columns, so these stay in the same table.
+    let names = (0..ends.len()).map(|at| Column::new(column.relation.clone(), format!("#extreme {at}")));
+    let ends = ends.into_iter().zip(names.clone()).map(|(end, it)| end.alias_qualified(it.relation, it.name));
+    let keys = join.on.iter().flat_map(|(_, key)| key.column_refs()).sorted().dedup().cloned();
+    let right =
+        Aggregate::try_new(join.right.clone(), keys.map(Expr::Column).collect(), ends.collect()).ok()?;
+    let compared = names.map(|name| {
+        let end = match theirs.clone() {
+            Expr::Cast(cast) => Expr::Cast(Cast { expr: Expr::Column(name).into(), ..cast }),
+            _ => Expr::Column(name),
+        };
+        binary_expr(end, op, ours.clone())
+    });
+    let mut tests = tests.iter().copied().cloned().collect_vec();
+    tests[at] = disjunction(compared)?;
+    Some((LogicalPlan::Aggregate(right), conjunction(tests)?))
 }

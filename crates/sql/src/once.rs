@@ -250,7 +250,7 @@ pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
     steps
 }
 
-fn is_unsteady(step: &LogicalPlan) -> bool {
+pub fn is_unsteady(step: &LogicalPlan) -> bool {
     let depends_on_order = match step {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
         LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(|call| {

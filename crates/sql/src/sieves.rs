@@ -49,7 +49,6 @@ fn lowered(sieve: &Join, moved: Moved) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Join(pairs) = &*sieve.left else { return Ok(None) };
     let terms = |join: &Join| join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter).cloned().collect();
     let (ours, theirs): (Vec<Expr>, Vec<Expr>) = (terms(sieve), terms(pairs));
-    let is_fixed = |term: &Expr| term.is_volatile() || term.contains_outer() || has_subquery(term);
     // Only one name for each column lets it be found in its new place.
     let has_namesakes = pairs.schema.join(sieve.right.schema()).is_err();
     if pairs.join_type != JoinType::Inner
@@ -103,7 +102,7 @@ pub fn is_risked_for_estimates(plan: &LogicalPlan, code: &str) -> bool {
     matches!(plan.apply_with_subqueries(look), Ok(TreeNodeRecursion::Stop))
 }
 
-fn may_fail(term: &Expr) -> bool {
+pub fn may_fail(term: &Expr) -> bool {
     let computes = |part: &Expr| match part {
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => false,
         Expr::BinaryExpr(it) => it.op.is_numerical_operators(),
@@ -112,8 +111,9 @@ fn may_fail(term: &Expr) -> bool {
     term.exists(|part| Ok(computes(part))).unwrap_or(true)
 }
 
-fn has_subquery(term: &Expr) -> bool {
-    !super::filters::subqueries(term).is_empty()
+/// Whether it must be computed where it stands, and only there.
+pub fn is_fixed(term: &Expr) -> bool {
+    term.is_volatile() || term.contains_outer() || !super::filters::subqueries(term).is_empty()
 }
 
 fn between(join: &Join, [left, right]: [Arc<LogicalPlan>; 2]) -> Result<Join> {

@@ -247,8 +247,8 @@ fn endless_queries_stop_when_cancelled_and_when_their_coordinator_is_paused() ->
     let harness = cluster("--workers 2", 3_000_000)?;
     let gives_nothing = "SELECT DISTINCT a.id FROM big a JOIN big b ON a.id * 2 + b.id * 4 = 1";
     let gives_everything = "SELECT COUNT(DISTINCT a.k + b.k) FROM big a, big b";
-    let has_huge_frames =
-        "SELECT SUM(m) FROM (SELECT VAR_POP(DISTINCT id) OVER (ORDER BY id) AS m FROM big) AS t";
+    let has_huge_frames = "SELECT SUM(m) FROM (SELECT SUM(levenshtein(repeat(n::TEXT, 300), repeat(id::TEXT, 300))) OVER (ORDER BY n) AS m
+        FROM (SELECT id, ROW_NUMBER() OVER (ORDER BY id DESC) AS n FROM big) AS numbered) AS t";
     for sql in [gives_nothing, gives_everything, has_huge_frames] {
         for pause in [false, true] {
             let mut updates = harness.client().query(exactly(sql))?;

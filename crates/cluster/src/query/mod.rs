@@ -52,6 +52,7 @@ use ballpark_transport::Peers;
 use futures::FutureExt;
 use futures::future::Either;
 use futures::stream::BoxStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -179,14 +180,14 @@ impl Coordinator {
     async fn plan_in_time(
         &self,
         plan: impl FnOnce() -> Result<Statement> + Send + 'static,
-        room: impl Future<Output = impl Send + 'static>,
+        room: impl Future<Output = Option<OwnedSemaphorePermit>>,
         urgent: Priority,
         admitted: Arc<Admitted>,
         caller: &Caller,
     ) -> Result<Statement> {
         let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
         let planning = async {
-            let room = room.await;
+            let room = room.await.map(|room| planner::kept_while(room, &admitted));
             let job = move || {
                 let _held = (admitted, room);
                 plan()

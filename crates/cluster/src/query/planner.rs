@@ -14,8 +14,11 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_scheduler::pool::{Pool, Priority};
+use futures::FutureExt;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::run::until;
 
 /// More queries than this are a burst. Analysts who ask as they please seldom have two arriving at once.
 const FEW: usize = 8;
@@ -27,6 +30,7 @@ const LATE_AFTER: Duration = Duration::from_millis(600);
 /// About what planning takes for each value of a statement, and for each of its bytes.
 const BYTES_A_VALUE: usize = 2 << 10;
 const BYTES_A_BYTE: usize = 32;
+const ROOM_KEPT_FOR: Duration = Duration::from_secs(20);
 
 pub(super) struct Planner {
     pool: Pool,
@@ -114,6 +118,21 @@ impl Planner {
     }
 }
 
+/// A long statement's plan is copied as it runs, and made again if it loses its estimates. So its room is kept for as long as its
+/// `query` is, unless that takes a while and leaves memory to spare.
+pub(super) fn kept_while<Q: Send + Sync + 'static>(
+    room: OwnedSemaphorePermit,
+    query: &Arc<Q>,
+) -> Arc<OwnedSemaphorePermit> {
+    let (room, query, began) = (Arc::new(room), Arc::downgrade(query), Instant::now());
+    let is_needless = move || {
+        query.strong_count() == 0 || began.elapsed() > ROOM_KEPT_FOR && ballpark_memory::is_plentiful()
+    };
+    let kept = room.clone();
+    tokio::spawn(until(is_needless).map(|()| drop(kept)));
+    room
+}
+
 fn room_in_mebibytes() -> usize {
     (ballpark_memory::total() / 4) >> 20
 }
@@ -126,7 +145,6 @@ impl Drop for Arriving<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use futures::future::join_all;
 
     use super::*;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
-use ballpark_execute::DISAGREEMENT;
 use ballpark_execute::shuffle::DAMAGED_PARCEL;
+use ballpark_execute::{DISAGREEMENT, WASTED_PAIRS};
 use ballpark_finalize::Asked;
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::{ExactPlan, Statement};
@@ -197,6 +197,10 @@ impl Run {
             Err(error) if outgrew_memory(&error) && !matches!(reading, Reading::Exact(_)) => {
                 Ending::Exact(self.start_again_exactly("it has outgrown the memory for them").await?)
             }
+            Err(error) if error.code == WASTED_PAIRS => Ending::Exact(
+                self.start_again_exactly("one of its joins lists very many pairs that another may drop")
+                    .await?,
+            ),
             Err(error) if error.code == DISAGREEMENT => {
                 tracing::error!(%error, "workers disagree");
                 Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)

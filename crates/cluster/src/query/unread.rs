@@ -54,6 +54,11 @@ impl Unread {
         self.require_room(bytes).map(|()| self.resize(bytes))
     }
 
+    /// For the same rows, where they take less.
+    pub fn moved_to(&self, rows: &RecordBatch) {
+        self.resize(bytes_to_send(rows));
+    }
+
     pub(super) fn require_room(&self, bytes: usize) -> Result<()> {
         if bytes < SMALL_BYTES { Ok(()) } else { self.require_others_within(ballpark_memory::total() / 4) }
     }

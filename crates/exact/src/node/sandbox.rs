@@ -230,6 +230,11 @@ impl Sandbox {
         Presence(self.condition.clone())
     }
 
+    /// Ends the attempt that this thread works for.
+    pub fn end_here(error: Error) {
+        CONDITION.with(|here| here.get().map(|it| it.end_with(error)));
+    }
+
     /// Whether this thread belongs to a sandbox that has been closed.
     pub fn is_closed_here() -> bool {
         let is_closed = |here: &OnceCell<Arc<Condition>>| here.get().is_some_and(|it| !it.is_open());

@@ -42,8 +42,8 @@ pub struct Input {
     identity: Vec<Expr>,
 }
 
-/// The plan, with an [`Input`] in each scan of a stored table.
-pub fn with_inputs(plan: &ExactPlan) -> Result<LogicalPlan> {
+/// The plan's `logical` steps, with an [`Input`] in each scan of a stored table.
+pub fn with_inputs(logical: LogicalPlan, plan: &ExactPlan) -> Result<LogicalPlan> {
     let replace = |node| match &node {
         LogicalPlan::TableScan(scan) if let Some((number, table)) = ExactPlan::input_of(scan) => {
             let columns =
@@ -72,7 +72,7 @@ pub fn with_inputs(plan: &ExactPlan) -> Result<LogicalPlan> {
         }
         _ => Ok(Transformed::no(node)),
     };
-    plan.logical.clone().transform_up_with_subqueries(replace).data()
+    logical.transform_up_with_subqueries(replace).data()
 }
 
 /// From the segments that the query has not ruled out.

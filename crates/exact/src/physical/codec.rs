@@ -11,8 +11,10 @@ use datafusion_proto::bytes::physical_plan_from_bytes_with_extension_codec;
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 
+use super::drained::DrainedExec;
 use super::fragment::{Fragment, FragmentExec, Steps};
 use super::opaque::OpaqueExec;
+use super::pairs::PairsExec;
 use super::peers::PeersExec;
 use super::sink::SinkExec;
 use super::{Batches, BatchesExec};
@@ -27,6 +29,8 @@ enum Step {
     Fragment { steps: Bytes, id: u128, units: Vec<Arc<Unit>>, replayed: Vec<usize>, streams: usize },
     Barrier,
     Peers,
+    Pairs(u64),
+    Drained,
 }
 
 #[derive(Debug)]
@@ -44,6 +48,8 @@ impl PhysicalExtensionCodec for Codec {
             (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
             (Step::Barrier, [input]) => OpaqueExec::of(input.clone(), true),
             (Step::Peers, [input]) => Arc::new(PeersExec(input.clone())),
+            (Step::Pairs(spare), [input]) => PairsExec::over(input.clone(), spare),
+            (Step::Drained, [input]) => DrainedExec::over(input.clone()),
             (Step::Sink(order), [input]) => SinkExec::over(input.clone(), order),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
@@ -65,6 +71,10 @@ impl PhysicalExtensionCodec for Codec {
             if *is_barrier { Step::Barrier } else { Step::Opaque }
         } else if node.is::<PeersExec>() {
             Step::Peers
+        } else if let Some(PairsExec { spare, .. }) = node.downcast_ref() {
+            Step::Pairs(*spare)
+        } else if node.is::<DrainedExec>() {
+            Step::Drained
         } else if let Some(SinkExec { order, .. }) = node.downcast_ref() {
             Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {

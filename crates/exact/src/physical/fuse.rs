@@ -13,18 +13,27 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec,
+};
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::BatchesExec;
 use super::fragment::{Fragment, Steps};
 use super::interrupt::YieldAfterJoins;
-use crate::scan::{Pieces, ScanExec};
+use super::pairs::PairsExec;
+use crate::scan::{Pieces, ScanExec, copied_bytes};
+
+const MOST_FRUGALLY_HASHED: usize = 512 << 10;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
 #[derive(Debug)]
-pub struct Fuse(pub Arc<Pieces>);
+pub struct Fuse {
+    pub pieces: Arc<Pieces>,
+    /// If present, each join by keys is put under a [`PairsExec`].
+    pub spare_pairs: Option<u64>,
+}
 
 /// What is known of steps that may yet be fused with those above them.
 #[derive(Clone, Default)]
@@ -67,11 +76,16 @@ impl Fuse {
                 is_integer: plan.schema().field(column).data_type().is_integer(),
                 may_be_null,
             };
-            let shard_keys =
-                scan.shard_key.filter(|_| self.0.is_partitioned(scan.input)).map(key).into_iter().collect();
+            let shard_keys = scan
+                .shard_key
+                .filter(|_| self.pieces.is_partitioned(scan.input))
+                .map(key)
+                .into_iter()
+                .collect();
             let open = Open { inputs: [scan.input].into(), shard_keys, ..Open::default() };
             return Ok((plan, Some(open)));
         }
+        let plan = hashed_if_small(plan)?;
         let inputs = plan.children().into_iter().map(|input| self.fused(input.clone(), options));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         if let [(partial, Some(open))] = &inputs[..]
@@ -94,19 +108,40 @@ impl Fuse {
             let mode = if is_collected { PartitionMode::CollectLeft } else { PartitionMode::Partitioned };
             plan = join.builder().with_partition_mode(mode).recompute_properties().build_exec()?;
         }
+        if let Some(spare) = self.spare_pairs
+            && (plan.is::<HashJoinExec>() || plan.is::<SortMergeJoinExec>())
+        {
+            plan = PairsExec::over(plan, spare);
+        }
         Ok((plan, open))
     }
 
     fn closed(&self, (plan, open): (Plan, Option<Open>), options: &ConfigOptions) -> Result<Plan> {
         let Some(Open { inputs, is_aligned, .. }) = open else { return Ok(plan) };
         let units = match inputs.first().filter(|_| !is_aligned) {
-            Some(&input) => self.0.in_runs(input),
-            None => self.0.by_partition(&inputs),
+            Some(&input) => self.pieces.in_runs(input),
+            None => self.pieces.by_partition(&inputs),
         };
         let plan = YieldAfterJoins.optimize(plan, options)?;
         let (steps, streams) = (Arc::new(Steps::new(plan)), options.execution.target_partitions);
         Ok(Fragment { steps, units, replayed: Vec::new(), streams }.into_plan())
     }
+}
+
+/// A frugal attempt merges its joins, which sorts both sides and holds all the rows of a key. With a very small side, a hash table takes less.
+fn hashed_if_small(plan: Plan) -> Result<Plan> {
+    let is_small = |step: &Plan| {
+        let bytes = |rows: &BatchesExec| rows.leaf.batches.iter().map(copied_bytes).sum::<usize>();
+        Ok(step.downcast_ref().is_some_and(|rows| bytes(rows) <= MOST_FRUGALLY_HASHED))
+    };
+    let Some(it) = plan.downcast_ref::<SortMergeJoinExec>() else { return Ok(plan) };
+    if !is_batches(it.left()) || !it.left().exists(is_small)? {
+        return Ok(plan);
+    }
+    HashJoinExecBuilder::new(it.left().clone(), it.right().clone(), it.on().to_vec(), it.join_type())
+        .with_filter(it.filter().clone())
+        .with_null_equality(it.null_equality())
+        .build_exec()
 }
 
 /// `None` unless `step` can join the fragment of its inputs.

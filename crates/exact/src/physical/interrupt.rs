@@ -25,6 +25,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
 
+use super::first_seen::FirstSeen;
 use super::ignore_nulls::IgnoringNulls;
 use crate::node::Sandbox;
 
@@ -134,7 +135,10 @@ impl AggregateUDFImpl for Stoppable {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(WhileOpen(self.function.accumulator(arguments)?)))
+        Ok(Box::new(WhileOpen(match arguments.is_distinct && self.function.name() != "count" {
+            true => FirstSeen::of(&self.function, arguments)?,
+            false => self.function.accumulator(arguments)?,
+        })))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

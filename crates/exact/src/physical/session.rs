@@ -42,6 +42,7 @@ use super::arrange::{Arrange, can_be_sent, require_kept};
 use super::codec::Codec;
 use super::count_distinct::CountDistinct;
 use super::distinct::{CountTexts, with_small_sets};
+use super::drained::with_shuffles_drained;
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
@@ -196,9 +197,14 @@ impl Setting {
         Worker::from_session_builder(session).with_runtime_env(environment)
     }
 
-    pub fn into_planner(mut self, members: Vec<Member>, pieces: Arc<Pieces>) -> Planner {
+    pub fn into_planner(
+        mut self,
+        members: Vec<Member>,
+        pieces: Arc<Pieces>,
+        spare_pairs: Option<u64>,
+    ) -> Planner {
         self.config.options_mut().optimizer.prefer_hash_join = self.manner == Manner::Quick;
-        Planner { setting: self, members: members.into(), pieces }
+        Planner { setting: self, members: members.into(), fuse: Arc::new(Fuse { pieces, spare_pairs }) }
     }
 }
 
@@ -211,7 +217,7 @@ pub struct Member {
 pub struct Planner {
     setting: Setting,
     members: Arc<[Member]>,
-    pieces: Arc<Pieces>,
+    fuse: Arc<Fuse>,
 }
 
 impl Planner {
@@ -262,7 +268,9 @@ impl Planner {
             let receivers = (batches(estimate.below.shuffled) / BATCHES_A_RECEIVER).ceil().max(1.0) as usize;
             let planned = self.setting.builder(config).with_query_planner(Arc::new(Planned(physical)));
             session = pinned(planned, &self.members, receivers)?;
-            physical = session.query_planner().create_physical_plan(&logical, &session).await?;
+            physical = with_shuffles_drained(
+                session.query_planner().create_physical_plan(&logical, &session).await?,
+            )?;
         }
         execute_stream(physical, session.task_ctx())
     }
@@ -270,7 +278,7 @@ impl Planner {
     fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         let most_kept = if self.setting.manner != Manner::Quick { self.batch_rows() } else { usize::MAX };
         let mut rules = trusted_rules(most_kept);
-        rules.insert(0, Arc::new(Fuse(self.pieces.clone())));
+        rules.insert(0, self.fuse.clone());
         rules.push(Arc::new(YieldAfterJoins));
         rules
     }

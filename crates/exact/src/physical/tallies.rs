@@ -27,8 +27,6 @@ use itertools::{Itertools, chain, iproduct};
 
 /// DataFusion numbers the sets by a bit for each key.
 const MOST_KEYS: usize = 63;
-/// Each row is grouped once for each set.
-const MOST_SETS: usize = 256;
 /// Which of the query's own sets a row is of.
 const SET: &str = "#set";
 
@@ -55,7 +53,7 @@ impl<'a> Grouping<'a> {
     /// `None` unless some calls are of distinct values, and it can be made in two steps.
     fn of(aggregate: &'a Aggregate) -> Option<Self> {
         let call = |expr: &Expr| match expr.clone().unalias_nested().data {
-            Expr::AggregateFunction(it) if it.params.order_by.is_empty() => Some(it),
+            Expr::AggregateFunction(it) => Some(it),
             _ => None,
         };
         let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).collect::<Option<_>>()?;
@@ -65,11 +63,11 @@ impl<'a> Grouping<'a> {
             [Expr::GroupingSet(sets)] => (sets.distinct_expr(), Some(sets)),
             keys => (keys.iter().collect(), None),
         };
-        let (all, most_sets) = (0..keys.len(), MOST_SETS / (distinct + 1));
+        let all = 0..keys.len();
         let sets: Vec<Vec<usize>> = match several {
             None => vec![all.collect()],
             Some(GroupingSet::Rollup(_)) => (0..=keys.len()).map(|kept| (0..kept).collect()).collect(),
-            Some(GroupingSet::Cube(_)) => all.powerset().take(most_sets + 1).collect(),
+            Some(GroupingSet::Cube(_)) => all.powerset().collect(),
             Some(GroupingSet::GroupingSets(sets)) => {
                 let places = |set: &Vec<Expr>| keys.iter().positions(|key| set.contains(key)).collect();
                 sets.iter().map(places).collect()
@@ -78,10 +76,15 @@ impl<'a> Grouping<'a> {
         let is_numbered = several.is_some();
         let has_all_keys =
             keys.len() + usize::from(is_numbered) + calls.len() == aggregate.schema.fields().len();
-        // A set that is repeated has further bits in its number.
-        let has_no_repeats = !is_numbered || sets.iter().all_unique() && keys.iter().all_unique();
-        (keys.len() + distinct < MOST_KEYS && sets.len() <= most_sets && has_all_keys && has_no_repeats)
-            .then_some(Self { keys, sets, is_numbered, calls })
+        // A set that is repeated has further bits in its number, above those of the keys.
+        let repeats = sets.iter().counts().into_values().max().unwrap_or(1);
+        let bits = keys.len() + distinct + repeats.next_power_of_two().ilog2() as usize;
+        (bits < MOST_KEYS && has_all_keys && (!is_numbered || keys.iter().all_unique())).then_some(Self {
+            keys,
+            sets,
+            is_numbered,
+            calls,
+        })
     }
 }
 

@@ -167,6 +167,7 @@ impl<'a> Encounter<'a> {
             let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
             let mut matched = std::mem::take(&mut self.matched);
             let meet = |frame: &Frame, from_row: u32, sink: Sink| {
+                shuffle.program.waste.note_shuffled(frame.rows());
                 index.pair_up(join, frame, index.find(frame, &join.left_keys)?, from_row, sink)
             };
             self.add(margins, &mut |sink| {

@@ -90,7 +90,7 @@ pub use stepwise::in_steps;
 use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
-use variance::Variance;
+pub use variance::Variance;
 pub use zones::{InZone, TimeInZone};
 
 /// The type of a sum of integers, and of the unscaled integers of decimals.

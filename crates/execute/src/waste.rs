@@ -1,0 +1,134 @@
+//! Notices that a join lists very many pairs only for a later one to drop them, as it may those of a hot key.
+//!
+//! No statistic foretells that. The query is then better off on the exact-only path, which can drop such rows before it pairs them.
+//! That costs it its estimates, so only steps that the exact-only path could take first are watched, and only gross waste counts.
+//! Each has a *balance*, which rises with the rows that it is given, and falls with those that it keeps and those that were read.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use ballpark_error::{Error, Result};
+use ballpark_plan::{Join, JoinKind, Recipe, Right, Source, Step};
+use itertools::Itertools;
+
+use crate::lineage::input_of;
+
+/// The code of the error that sends a query there.
+pub const WASTED_PAIRS: &str = "wasted_pairs";
+
+/// About a fifth of a second's work.
+const MOST_WASTED: i64 = 1 << 24;
+/// How many may be dropped for each row that is kept, that goes into the first join, and that is read.
+const FOR_A_KEPT_ROW: i64 = 64;
+const FOR_A_JOINED_ROW: i64 = 256;
+const FOR_A_READ_ROW: i64 = 8;
+
+/// Of one query on one worker.
+pub struct Waste(Vec<Watched>);
+
+/// Steps are known by their addresses in the recipe.
+struct Watched {
+    /// `None` for whatever takes the rows of a lookup.
+    step: Option<usize>,
+    input: usize,
+    /// What goes into the first join below it. `None` if that is shuffled.
+    first: Option<usize>,
+    driver: usize,
+    balance: AtomicI64,
+}
+
+impl Watched {
+    fn new(recipe: &Recipe, step: Option<&Step>, input: &Step, first: &Join) -> Self {
+        Self {
+            step: step.map(address),
+            input: address(input),
+            first: (!is_shuffled(recipe, first)).then(|| address(&first.left)),
+            driver: input.driver(),
+            balance: AtomicI64::new(0),
+        }
+    }
+}
+
+impl Waste {
+    pub fn of(recipe: &Recipe) -> Self {
+        let mut waste = Self(Vec::new());
+        waste.watch(recipe, &recipe.rows);
+        for rows in recipe.lookups.iter().map(|it| &it.rows) {
+            // All of a right side is kept before any left row can say which of it is wanted.
+            let first = waste.watch(recipe, rows);
+            waste.0.extend(first.map(|first| Watched::new(recipe, None, rows, first)));
+        }
+        waste
+    }
+
+    /// Returns the first join on the way up to this step, if there is any.
+    fn watch<'a>(&mut self, recipe: &Recipe, step: &'a Step) -> Option<&'a Join> {
+        let (input, join) = match step {
+            Step::Scan { .. } => return None,
+            Step::Filter { input, .. } | Step::Fold { input, .. } => (&**input, None),
+            Step::Join(join) => (&join.left, Some(&**join)),
+        };
+        if let Some(Join { right: Right::Aligned { rows, .. }, .. }) = join {
+            self.watch(recipe, rows);
+        }
+        let first = self.watch(recipe, input);
+        let below = first.filter(|_| drops_by_keys(recipe, step));
+        self.0.extend(below.map(|first| Watched::new(recipe, Some(step), input, first)));
+        join.filter(|it| is_shuffled(recipe, it)).or(first).or(join)
+    }
+
+    /// For the rows that a step yields.
+    pub fn note(&self, step: &Step, rows: usize) -> Result<()> {
+        let (step, rows) = (address(step), rows as i64);
+        for it in &self.0 {
+            if Some(step) == it.step {
+                it.balance.fetch_sub(FOR_A_KEPT_ROW * rows, Relaxed);
+            } else if Some(step) == it.first {
+                it.balance.fetch_sub(FOR_A_JOINED_ROW * rows, Relaxed);
+            } else if step == it.input && it.balance.fetch_add(rows, Relaxed) > MOST_WASTED {
+                return Err(Error::user(
+                    WASTED_PAIRS,
+                    "a join drops nearly all the pairs that another lists",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// For the left rows that go into the shuffled join.
+    pub fn note_shuffled(&self, rows: usize) {
+        for it in self.0.iter().filter(|it| it.first.is_none()) {
+            it.balance.fetch_sub(FOR_A_JOINED_ROW * rows as i64, Relaxed);
+        }
+    }
+
+    pub fn note_read(&self, input: usize, rows: u64) {
+        for it in self.0.iter().filter(|it| it.driver == input) {
+            it.balance.fetch_sub(FOR_A_READ_ROW * rows as i64, Relaxed);
+        }
+    }
+}
+
+/// Whether it drops rows by nothing but the partners of one input's keys: a join, or a test of a left join's right side.
+fn drops_by_keys(recipe: &Recipe, step: &Step) -> bool {
+    let is_plain = |join: &Join| {
+        let columns = join.left_keys.iter().flat_map(|key| key.columns());
+        let inputs = columns.map(|&at| input_of(recipe, &join.left, at));
+        join.condition.is_none() && matches!({ inputs }.all_equal_value(), Ok(Some(_)))
+    };
+    match step {
+        Step::Join(join) => join.kind != JoinKind::Left && is_plain(join),
+        Step::Filter { input, predicate } => input.joins().into_iter().any(|join| {
+            let is_its = |&at: &usize| input_of(recipe, input, at) == Some(join.right.rows(recipe).driver());
+            join.kind == JoinKind::Left && predicate.columns().iter().all(is_its) && is_plain(join)
+        }),
+        Step::Scan { .. } | Step::Fold { .. } => false,
+    }
+}
+
+fn is_shuffled(recipe: &Recipe, join: &Join) -> bool {
+    matches!(join.right, Right::Lookup(at) if recipe.lookups[at].source == Source::Shuffled)
+}
+
+fn address(step: &Step) -> usize {
+    std::ptr::from_ref(step).addr()
+}

@@ -1,0 +1,70 @@
+"""Joins that would list 10^10 pairs of one key, and take many minutes, though their answers have few rows."""
+
+import pytest
+from harness import assert_same
+
+PATHS = pytest.mark.parametrize("without", [[], ["estimates"]], ids=["estimated", "exact_only"])
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 2 --layout fixed")
+    keys = "if(i % 2 = 0, 0, i) AS k, if(i % 10 = 0, -1, i) AS j, if(i % 26 = 0, 0, i) AS rare"
+    cluster.load("a", f"SELECT i AS id, {keys} FROM range(1000000) r(i)", "--shard-key id")
+    cluster.load("b", f"SELECT i AS id, {keys}, if(i = 7, 'x', i::TEXT) AS s FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", f"SELECT i AS id, {keys}, 2 * i + 1 AS odd FROM range(200000) r(i)", "--shard-key id")
+    return cluster
+
+
+DROPPED = {
+    "left_join": "a JOIN {b} ON a.k = b.k LEFT JOIN c ON c.k = b.k WHERE c.id IS NULL",
+    "rare_key": "a JOIN a x ON a.rare = x.rare JOIN {b} ON b.id * 2 + 1 = x.id AND b.id % 2 = 1",
+    "not_in": "a JOIN {b} ON a.k = b.k WHERE b.id + 1 NOT IN (SELECT odd FROM c)",
+    "in_or": "a JOIN {b} ON a.k = b.k WHERE b.id IN (SELECT odd FROM c WHERE id > 9) OR b.id = 5",
+    "nested_join": "a LEFT JOIN ({b} JOIN c ON b.k = c.k AND b.id <> c.odd) ON a.j = b.k",
+    "limit": "a JOIN {b} ON a.k = b.k LEFT JOIN (SELECT k FROM c ORDER BY id LIMIT 99999) c ON c.k = b.k WHERE c.k IS NULL",
+}
+
+
+@PATHS
+@pytest.mark.parametrize("how", DROPPED)
+def test_a_hot_key_that_any_join_drops_is_not_paired(cluster, how, without):
+    sql = f"SELECT COUNT(*), SUM(sqrt(a.id + b.id)) FROM {DROPPED[how]}"
+    wanted = cluster.duckdb.execute(
+        sql.format(b="(FROM b WHERE k > 0) b").replace("JOIN a x", "JOIN (FROM a WHERE rare > 0) x")
+    )
+    assert_same(cluster.sql(sql.format(b="b"), without=without, seconds=60), wanted.fetchall())
+
+
+def test_a_hot_key_is_not_paired_below_a_grouping_whose_join_drops_it(cluster):
+    sql = "SELECT SUM(n) FROM a JOIN (SELECT b.k, SUM(sqrt(b.id + c.id)) AS n FROM {} JOIN c ON b.k = c.k GROUP BY 1) g ON a.j = g.k"
+    wanted = cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall()
+    assert_same(cluster.sql(sql.format("b"), without=["estimates"], seconds=60), wanted)
+
+
+def test_a_key_that_cannot_be_computed_fails_no_query_that_drops_its_row_first(cluster):
+    pairs = (
+        "(SELECT id, k FROM a WHERE id < 14000 AND id <> 7) a JOIN (SELECT k, s FROM b WHERE id < 14000) b ON a.k = b.k"
+    )
+    sql = f"SELECT COUNT(*), COUNT(c.id) FROM {pairs} LEFT JOIN c ON c.odd = b.s::BIGINT"
+    assert cluster.sql(sql, without=["estimates"]) == [[7000 * 7000 + 6999, 6999]]
+
+
+def test_pairs_that_are_kept_keep_their_estimates(cluster):
+    pairs = "a JOIN b ON a.k = b.k LEFT JOIN c ON c.odd = greatest(b.id // 2, 0) WHERE c.id IS NULL AND a.id < 14000 AND b.id < 14000"
+    assert "estimates" not in str(list(cluster.updates(f"SELECT SUM(sqrt(a.id + b.id)) FROM {pairs}")))
+
+
+@PATHS
+@pytest.mark.parametrize(
+    "test, count",
+    [
+        ("EXISTS (SELECT 1 FROM b u WHERE u.k = b.k AND u.id <> b.id)", 200_000),
+        ("NOT EXISTS (SELECT 1 FROM b u WHERE u.k = b.k AND u.id > b.id)", 200_001),
+        ("EXISTS (SELECT 1 FROM b u WHERE u.k = b.k AND b.id - 2.5 >= u.id)", 199_998),
+        ("EXISTS (SELECT 1 FROM b u WHERE u.k = b.k AND u.s < b.s) OR id = 1", 200_000),
+    ],
+    ids=["another", "latest", "cast", "or"],
+)
+def test_an_exists_with_a_comparison_does_not_try_every_pair(cluster, test, count, without):
+    assert cluster.sql(f"SELECT COUNT(*) FROM b WHERE {test}", without=without, seconds=60) == [[count]]
