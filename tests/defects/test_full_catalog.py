@@ -86,7 +86,6 @@ def test_loads_leave_the_room_that_a_restart_and_a_drop_need(tmp_path):
     alone(load_until_refused, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="only plain loads are kept from the spare room")
 def test_RD01_so_do_batches_corrections_and_grants(tmp_path):
     alone(change_until_refused, tmp_path)
 

@@ -347,7 +347,7 @@ impl Catalog {
         must_be_confirmed: bool,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
-        if change.only_adds() && self.log.is_nearly_full().await {
+        if must_be_confirmed && self.log.spare_room_left().await < change.spare_room_to_leave() {
             return Err(Error::transient(
                 "disk_full",
                 "the catalog's disk is full; free some space, or drop a table",
@@ -391,7 +391,11 @@ impl Catalog {
         loop {
             let offered = self.log.append(version, record).await;
             let trouble = match self.unconfirmed().await {
-                Ok(latest) if latest.version < version => offered.err(),
+                Ok(latest) if latest.version < version => match offered {
+                    // Only the embedded log says so, and none of its offers is still on its way.
+                    Err(error) if error.code == "disk_full" => return Err(error),
+                    offered => offered.err(),
+                },
                 Ok(_) => {
                     // One history tells both, since a checkpoint may pass the version at any moment.
                     let history = self.follower.known();

@@ -224,20 +224,6 @@ pub struct HolderChange {
     pub lost: Vec<String>,
 }
 
-impl Change {
-    /// Whether it can neither free a disk nor keep the cluster going.
-    pub(crate) fn only_adds(&self) -> bool {
-        matches!(
-            self,
-            Self::Load { .. }
-                | Self::CreateTable(_)
-                | Self::CreateView { .. }
-                | Self::Receipts { .. }
-                | Self::StashHistory { .. }
-        )
-    }
-}
-
 impl Snapshot {
     /// What the next version would be, if the rules allowed the change.
     pub fn after(&self, change: &Change) -> Self {

@@ -28,6 +28,7 @@ mod people;
 mod placement;
 mod precedence;
 mod projection;
+mod rationing;
 mod replicas;
 mod revision;
 mod rules;

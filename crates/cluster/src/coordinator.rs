@@ -247,7 +247,7 @@ impl Coordinator {
 
 /// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
 pub(crate) async fn patiently<T, A: Future<Output = Result<T>>>(attempt: impl Fn() -> A) -> Result<T> {
-    const WORTH_WAITING: [&str; 3] = ["catalog_unavailable", "catalog_full", "outcome_unknown"];
+    const WORTH_WAITING: [&str; 4] = ["catalog_unavailable", "catalog_full", "disk_full", "outcome_unknown"];
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(500));
     loop {
         match attempt().await {

@@ -11,6 +11,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -145,6 +146,7 @@ impl Store {
 
     /// Keeps a quarantined segment again, if it now passes its checks.
     pub fn release(&self, id: SegmentId) -> Result<()> {
+        self.require_readable(id)?;
         let is_moved = self.quarantined_path(id).exists();
         named(id, Segment::open(if is_moved { self.quarantined_path(id) } else { self.path(id) }))?
             .verify()?;
@@ -170,14 +172,22 @@ impl Store {
             return Ok(Some(segment));
         }
         let _names = self.names.read();
-        if self.unsound.lock().get(&id) == Some(&Flaw::Corrupt) {
-            return Ok(None);
+        let flaw = self.unsound.lock().get(&id).copied();
+        match flaw {
+            Some(Flaw::Corrupt) => return Ok(None),
+            Some(Flaw::Unreadable) => self.require_readable(id)?,
+            None => {}
         }
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
         self.unsound.lock().remove(&id);
         self.open.insert(id, segment.clone());
         Ok(Some(segment))
+    }
+
+    /// Fails if the segment has a file here, and the disk itself does not give its start.
+    pub fn require_readable(&self, id: SegmentId) -> Result<()> {
+        unless_missing(read_past_the_cache(&self.path(id))).map(drop)
     }
 
     pub fn keeps(&self, id: SegmentId) -> bool {
@@ -221,6 +231,22 @@ impl Store {
 
 fn file_name(id: SegmentId) -> String {
     format!("{id}.segment")
+}
+
+fn read_past_the_cache(path: &Path) -> io::Result<()> {
+    #[repr(align(4096))]
+    struct Block([u8; 4096]);
+
+    let mut options = File::options();
+    #[cfg(target_os = "linux")]
+    std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, nix::libc::O_DIRECT);
+    match options.read(true).open(path).and_then(|mut file| file.read(&mut Block([0; 4096]).0)) {
+        // The file system has no such reads.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
+            File::open(path).map(drop)
+        }
+        read => read.map(drop),
+    }
 }
 
 fn list(dir: &Path) -> Result<Vec<Kept>> {

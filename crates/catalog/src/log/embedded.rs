@@ -147,12 +147,15 @@ impl Log for Embedded {
         .await
     }
 
-    async fn is_nearly_full(&self) -> bool {
+    async fn spare_room_left(&self) -> f64 {
+        if self.written.load(Relaxed) < RESTOCK_AFTER {
+            return 1.0;
+        }
         let look = |log: &Self| {
             log.restock();
-            Ok(fs::metadata(log.entries.spare().0)?.len() < SPARE_BYTES * 3 / 4)
+            Ok(fs::metadata(log.entries.spare().0)?.len() as f64 / SPARE_BYTES as f64)
         };
-        self.written.load(Relaxed) >= RESTOCK_AFTER && self.on_disk(look).await.unwrap_or(false)
+        self.on_disk(look).await.unwrap_or(1.0)
     }
 
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {

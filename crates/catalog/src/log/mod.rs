@@ -26,9 +26,9 @@ pub trait Log: Send + Sync {
     /// A log that ended before `version` then ends at it.
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()>;
 
-    /// Whether its disk is full, and only the room is left that freeing it takes.
-    async fn is_nearly_full(&self) -> bool {
-        false
+    /// The share that is left of the room that is set aside for freeing a full disk.
+    async fn spare_room_left(&self) -> f64 {
+        1.0
     }
 
     /// Whether enough of its members show signs of life within that time. If so, a slow read is worth waiting for.

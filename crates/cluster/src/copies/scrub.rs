@@ -5,7 +5,7 @@
 //! copy, whoever finds it, has the whole disk checked in a hurry.
 //!
 //! A disk that has died still lists its files, and gives those that are mapped, from the kernel's caches. So each inventory
-//! has one copy opened afresh, and all of them if that fails.
+//! has one copy read from the disk itself, and all of them if that fails.
 //!
 //! A bad copy goes into quarantine. Only a good copy, or the sweep, gets rid of it, and each pass and each
 //! start of the worker gives it another chance.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
-use ballpark_storage::{Kept, Segment, SegmentId, Store};
+use ballpark_storage::{Kept, Segment, SegmentId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
@@ -101,10 +101,7 @@ impl WorkerNode {
     }
 
     fn require_readable(&self, id: SegmentId) -> Result<()> {
-        if !self.store.keeps(id) {
-            return Ok(());
-        }
-        self.disk.watch_opening(|| Store::peek(&self.dir, id)).map(drop)
+        self.disk.watch_opening(|| self.store.require_readable(id))
     }
 
     /// The kept copy, or else a cached one.

@@ -32,13 +32,20 @@ impl Coordinator {
         }
         let table_id = self.catalog.latest().await?.table(table)?.id;
         let (mut attempts, mut replay) = (Attempts::new(table_id), Replay::default());
-        loop {
-            match self.attempt_undo(table, table_id, load_id, &mut replay, attempts.mark, cancellation).await
-            {
-                Err(error) => attempts.go_on_after(error, self, cancellation).await?,
-                done => return done,
+        let outcome = async {
+            loop {
+                match self
+                    .attempt_undo(table, table_id, load_id, &mut replay, attempts.mark, cancellation)
+                    .await
+                {
+                    Err(error) => attempts.go_on_after(error, self, cancellation).await?,
+                    done => return done,
+                }
             }
         }
+        .await;
+        attempts.end(self).await;
+        outcome
     }
 
     async fn attempt_undo<'a>(
