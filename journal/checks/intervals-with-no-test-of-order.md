@@ -55,3 +55,4 @@ In steps of a sixteenth, the queries that were read by ranges take 2.2 to 3.6 ti
 `../shared/acceptance/run coverage --faults --rows 4e6 --runs 100 --workers 4` passes. Its lowest entry is 96.2%, and `one_carriers_market` had no intervals to judge.
 
 The test behind `make coverage`, with `RUNS=100`, passed at its first and only run, and made [the table](../../docs/coverage.md).
+It ran just before the commit that the table names was rebased, which changed nothing of the sampler or the estimator.
