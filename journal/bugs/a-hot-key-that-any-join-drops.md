@@ -17,7 +17,7 @@
 `b LEFT JOIN c .. WHERE c.id IS NULL` with a key that is hot in both.
 
 **Test.** `tests/defects/test_hot_keys.py`, and `test_a_hot_key_that_one_of_two_joins_*` in `test_remnants.py`. With every attempt made to reduce, the random queries, TPC-H, and some 370 random
-joins of all kinds equalled DuckDB.
+joins of all kinds equalled DuckDB. Five such queries took 0.1 to 2.5 s, and 0.8 to 7.9 s with ten times the rows and a hundred times the pairs, in a build with little optimisation.
 
 **Cost.** Such a query loses its estimates, and reads each table once for each other one. A query of several joins whose pairs are all wanted pays that too, without estimates. With them it
 is left alone, unless the pairs are those of a join's right side. The rules that guess an order stay, since they keep estimates where they guess right.

@@ -68,3 +68,16 @@ def test_pairs_that_are_kept_keep_their_estimates(cluster):
 )
 def test_an_exists_with_a_comparison_does_not_try_every_pair(cluster, test, count, without):
     assert cluster.sql(f"SELECT COUNT(*) FROM b WHERE {test}", without=without, seconds=60) == [[count]]
+
+
+@pytest.mark.xfail(raises=AssertionError)
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "a JOIN b ON a.k = b.k JOIN c ON c.odd = -a.id - b.id",
+        "b a WHERE EXISTS (SELECT 1 FROM b u WHERE u.k = a.k AND u.id > a.id AND u.id < a.id + 2)",
+    ],
+    ids=["W41", "W43"],
+)
+def test_pairs_that_no_single_key_rules_out_are_not_listed(cluster, rows):
+    assert cluster.sql(f"SELECT SUM(a.id) FROM {rows}", without=["estimates"], seconds=3) == [[None]]
