@@ -30,6 +30,18 @@ QUERIES = [
     "SELECT t::DATE, COUNT(*), MIN(t)::TEXT FROM e GROUP BY 1 HAVING MIN(t) > DATE '2026-03-08'",
     "SELECT date_trunc('day', t)::TEXT, SUM(id) FROM e GROUP BY ROLLUP (date_trunc('day', t))",
     "SELECT * FROM days",
+    "SELECT date_trunc(lower('DAY'), t)::TEXT, date_trunc(CASE WHEN 1 = 2 THEN 'day' ELSE 'month' END, t)::TEXT FROM e",
+    *[
+        f"SELECT x::DATE, MAX(x)::TEXT, COUNT(*) FROM ({rows}) u(x) GROUP BY 1"
+        for rows in [
+            "SELECT d FROM e UNION ALL SELECT t FROM e",
+            "SELECT NULL FROM e UNION ALL SELECT t FROM e",
+            "SELECT d FROM e EXCEPT SELECT t FROM e",
+            "SELECT CASE WHEN id < 9 THEN d ELSE t END FROM e",
+            "SELECT CASE WHEN id < 9 THEN '2026-01-01' ELSE t END FROM e",
+            "VALUES (DATE '2026-01-02'), (TIMESTAMPTZ '2026-01-01 00:00:00+00')",
+        ]
+    ],
     "SELECT COUNT(*) FROM e WHERE wall >= TIMESTAMPTZ '2026-11-01 05:30:00+00'",
     "SELECT COUNT(*) FROM e WHERE wall - INTERVAL 9 DAY < TIMESTAMPTZ '2026-02-27 05:30:00+00'",
     "SELECT COUNT(*) FROM e WHERE year(t + INTERVAL 2 MONTH) = 2027",
@@ -92,6 +104,20 @@ def test_elapsed_time_a_repeated_hour_and_the_rows_of_a_subquery_are_as_in_postg
         assert db.execute(among("")).fetchone() == cluster.duckdb.execute(among("::TIMESTAMPTZ")).fetchone()
 
 
+def test_a_case_of_a_date_and_an_instant_is_sent_as_an_instant(cluster):
+    with connect(cluster, "America/New_York") as db:
+        rows = db.execute("SELECT t, v FROM (SELECT t, CASE WHEN id < 0 THEN d ELSE t END AS v FROM e) u")
+        assert all(t == v for t, v in rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frame is sorted by local time")
+def test_FE04_a_frame_of_days_has_no_later_row_in_a_repeated_hour(cluster):
+    rows = "(VALUES (TIMESTAMPTZ '2026-11-01 01:45:00-04'), (TIMESTAMPTZ '2026-11-01 01:15:00-05')) v(t)"
+    with connect(cluster, "America/New_York") as db:
+        sql = f"SELECT COUNT(*) OVER (ORDER BY t RANGE INTERVAL '1 day' PRECEDING) FROM {rows} ORDER BY t"
+        assert db.execute(sql).fetchall() == [(1,), (2,)]
+
+
 def test_a_change_stores_and_deletes_by_that_zone(cluster):
     with connect(cluster, "America/New_York") as db:
         for statement in [
@@ -99,6 +125,8 @@ def test_a_change_stores_and_deletes_by_that_zone(cluster):
             "INSERT INTO kept VALUES (-1, '2026-07-01 12:00', TIMESTAMPTZ '2026-07-01 12:00:00+02', NULL)",
             "INSERT INTO kept VALUES (-2, '2026-07-01 12:00:00+02', '2026-07-01', ''), (-3, DATE '2026-07-01', NULL, '')",
             "INSERT INTO kept SELECT id, wall, t, t FROM e",
+            "INSERT INTO kept (t) SELECT d FROM e UNION ALL SELECT t FROM e",
+            "INSERT INTO kept (wall) SELECT NULL UNION ALL SELECT t FROM e",
             "UPDATE kept SET t = wall, wall = t + INTERVAL 1 DAY WHERE hour(t) = 23",
             "DELETE FROM kept WHERE t < '2026-03-08' OR t::DATE = '2026-10-31'",
             "CREATE TABLE copied AS SELECT id, t::TIMESTAMP AS wall, wall::TIMESTAMPTZ AS t, s FROM kept",

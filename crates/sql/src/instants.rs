@@ -100,7 +100,8 @@ fn turn_of(cte: &str) -> TableReference {
 pub(crate) fn are_in(plan: &LogicalPlan) -> bool {
     fn makes_one(part: &Expr) -> datafusion::error::Result<bool> {
         Ok(
-            matches!(part, Expr::ScalarFunction(it) if SOURCES.contains(&it.name()) || it.name() == "text_for_instant"),
+            matches!(part, Expr::ScalarFunction(it) if SOURCES.contains(&it.name()) || it.name() == "text_for_instant")
+                || label_of(part) == Some(AT_UTC),
         )
     }
     has(plan, |node| match node {
@@ -123,6 +124,8 @@ pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
     let inputs = of_inputs(plan, outer);
     let (scope, fields) = ([&inputs, outer].concat(), plan.schema().fields());
     let kind = |expr: &Expr| of_expr(expr, &scope);
+    // DataFusion has put a cast of its own around some.
+    let of_cell = |cell: &Expr| kind(if let Expr::Cast(cast) = cell { &cast.expr } else { cell });
     match plan {
         LogicalPlan::TableScan(scan) if let Some(Reference { table, .. }) = Reference::of(scan) => {
             fields.iter().map(|field| of_stored(table, field).unwrap_or_default()).collect()
@@ -135,7 +138,7 @@ pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
         }
         LogicalPlan::Projection(projection) => projection.expr.iter().map(kind).collect(),
         LogicalPlan::Values(rows) => {
-            (0..fields.len()).map(|at| greatest(rows.values.iter().map(|row| kind(&row[at])))).collect()
+            (0..fields.len()).map(|at| greatest(rows.values.iter().map(|row| of_cell(&row[at])))).collect()
         }
         LogicalPlan::Window(window) => {
             inputs[0].1.iter().copied().chain(window.window_expr.iter().map(kind)).collect()
@@ -172,6 +175,7 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
         Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
             of_column(column, scope).unwrap_or_default()
         }
+        Expr::Alias(it) => kind(&it.expr),
         Expr::ScalarSubquery(it) => greatest(of_plan(&it.subquery, scope)),
         // The operand of a cast that was written is labelled with its type. A cast that the planner has added changes nothing here.
         Expr::ScalarFunction(call) if let Some(label) = label_of(expr) => match &call.args[0] {

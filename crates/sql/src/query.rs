@@ -148,13 +148,13 @@ fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPla
 
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan, Vec<Marks>)> {
     let plan = as_written(query, snapshot)?;
+    let plan = dialect::write_out_zone(plan, snapshot.clock().zone.as_deref())?;
     let fields = plan.schema().fields();
     let kinds = match fields.iter().any(|it| it.data_type().is_temporal()) {
         true => instants::of_plan(&plan, &[]),
         false => vec![TimeKind::Local; fields.len()],
     };
     let mut marks = vec![Marks::new(); fields.len()];
-    let plan = dialect::write_out_zone(plan, snapshot.clock().zone.as_deref())?;
     let plan = once::tell_draws_apart(plan)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
     let mut plan = ahead::operands(plan)?;

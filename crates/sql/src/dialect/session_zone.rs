@@ -11,19 +11,20 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchemaRef, NullEquality, Result, ScalarValue};
+use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::functions::datetime::expr_fn::now;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Cast, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, WindowFrameBound, cast, lit,
+    Cast, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, Values, WindowFrameBound, cast,
+    lit,
 };
 use itertools::Itertools;
 
 use super::adapt::Adapter;
 use super::casts::convert;
 use super::coercion::{operand_groups, take_fields};
-use super::refusals::{adds_to_key, text_of};
+use super::refusals::{adds_to_key, text_of, worked_out};
 use super::zones::InZone;
 use super::{Kernel, Period, TIME, TIMESTAMP, TimeInZone, has_zone, label_of};
 use crate::instants::{self, AN_INSTANT, BOUNDARIES, IN_UTC, Scope, TimeKind, is_timestamp_label};
@@ -47,7 +48,8 @@ fn in_step(step: LogicalPlan, zone: Option<&str>, outer: &Scope) -> Result<Logic
     let mut step = step.map_children(|input| in_step(input, zone, outer).map(Transformed::yes))?.data;
     match &mut step {
         LogicalPlan::Union(union) => {
-            return unite(union.inputs.iter_mut().collect(), false, zone, outer).map(|()| step);
+            unite(union.inputs.iter_mut().collect(), false, zone, outer)?;
+            return with_instants_typed(step, outer);
         }
         LogicalPlan::RecursiveQuery(it) => {
             return unite(vec![&mut it.static_term, &mut it.recursive_term], true, zone, outer)
@@ -60,17 +62,19 @@ fn in_step(step: LogicalPlan, zone: Option<&str>, outer: &Scope) -> Result<Logic
     }
     let inputs = step.inputs().into_iter().cloned().collect_vec();
     let (writer, names) = (Writer::over(&inputs, zone, outer), NamePreserver::new(&step));
+    // A cell has no name, and an alias would hide the cast around it.
+    let has_names = !matches!(step, LogicalPlan::Values(_));
     let named = |expr: Expr| {
         let name = names.save(&expr);
         let written =
             expr.transform_up(|mut part| writer.write(&mut part).map(|()| Transformed::yes(part)))?;
-        Ok(written.update_data(|expr| name.restore(expr)))
+        Ok(written.update_data(|expr| if has_names { name.restore(expr) } else { expr }))
     };
     let step = step.map_expressions(|expr| match expr {
         Expr::GroupingSet(_) => expr.map_children(named),
         _ => named(expr),
     });
-    step.data()?.recompute_schema().map(|mut step| {
+    step.data()?.recompute_schema().and_then(|mut step| {
         match &mut step {
             LogicalPlan::Join(join) => join.on.iter_mut().for_each(|(a, b)| writer.meet(vec![a, b])),
             LogicalPlan::Values(rows) => (0..rows.schema.fields().len()).for_each(|at| {
@@ -83,8 +87,28 @@ fn in_step(step: LogicalPlan, zone: Option<&str>, outer: &Scope) -> Result<Logic
             }),
             _ => {}
         }
-        step
+        with_instants_typed(step, outer)
     })
+}
+
+/// Until it is coerced, a column of a union or of VALUES has the type of its first branch, which may be a date or NULL. What is
+/// computed from an instant is known for one only by its type.
+fn with_instants_typed(mut step: LogicalPlan, outer: &Scope) -> Result<LogicalPlan> {
+    if matches!(step, LogicalPlan::Union(_) | LogicalPlan::Values(_)) {
+        let fields =
+            step.schema().iter().zip(instants::of_plan(&step, outer)).map(|((table, field), kind)| {
+                let of = if kind.is_instant() { TIMESTAMP } else { field.data_type().clone() };
+                (table.cloned(), Arc::new(field.as_ref().clone().with_data_type(of)))
+            });
+        let typed = DFSchema::new_with_metadata(fields.collect(), step.schema().metadata().clone())?;
+        if let LogicalPlan::Union(Union { schema, .. }) | LogicalPlan::Values(Values { schema, .. }) =
+            &mut step
+            && schema.fields() != typed.fields()
+        {
+            *schema = typed.into();
+        }
+    }
+    Ok(step)
 }
 
 /// Gives each column of a set operation one kind: that of the first branch if the others `follow_first`, or else the greatest.
@@ -104,7 +128,12 @@ fn unite(
     branches.into_iter().try_for_each(|rows| {
         change_columns(rows, zone, outer, |writer, at, column| match wanted[at] {
             (true, _) => writer.to_text(column),
-            (false, kind) => writer.to_kind(column, kind),
+            (false, kind) => {
+                writer.to_kind(column, kind);
+                if kind.is_instant() && !instants::has_times(&writer.types.type_of(column)) {
+                    convert(column, &TIMESTAMP);
+                }
+            }
         })
     })
 }
@@ -185,6 +214,13 @@ impl<'a> Writer<'a> {
                     self.meet(vec![&mut it.left, &mut it.right]);
                 }
             }
+            // Until it is coerced, it has the type of its first branch, which may be a date or a text.
+            Expr::Case(_) => {
+                self.meet_operands(expr);
+                if !instants::has_times(&self.types.type_of(expr)) && self.is_instant(expr) {
+                    convert(expr, &TIMESTAMP);
+                }
+            }
             Expr::AggregateFunction(call) if call.func.name() == "string_agg" => {
                 self.to_text(&mut call.params.args[0])
             }
@@ -228,7 +264,7 @@ impl<'a> Writer<'a> {
                 ("date_bin", [_, times @ ..], _) => self.meet(times.iter_mut().collect()),
                 ("date_trunc", [unit, time], Some(zone)) if self.is_instant(time) => {
                     let start = |of: InZone| of.of(vec![self.as_timestamp(time.clone())], zone);
-                    match text_of(unit).and_then(Period::named) {
+                    match worked_out(unit).and_then(|it| Period::named(it.try_as_str()??)) {
                         Some(Period::Minute) => *expr = start(InZone::StartOfMinute),
                         Some(Period::Hour) => *expr = start(InZone::StartOfHour),
                         Some(Period::Second) | None => {}
@@ -316,7 +352,7 @@ impl<'a> Writer<'a> {
     fn kind(&self, value: &Expr) -> TimeKind {
         // Until it is coerced, a CASE has the type of its first branch, which may be a date or a text.
         let of = self.types.type_of(value);
-        let may_be_time = value.as_literal().is_none() && (is_time(&of) || of.is_string());
+        let may_be_time = value.as_literal().is_none() && (is_time(&of) || of.is_string() || of.is_null());
         if may_be_time { instants::of_expr(value, &self.scope) } else { TimeKind::Local }
     }
 
