@@ -38,3 +38,6 @@ A restore confirmed a jump whose earlier rows were away (LC01), since a backup h
 | RD07: a stray was not held while the real rows were away | The gap from the reckoning to the first row counted only if a jump was held | It always counts. That covers LC01 too, whose own rule is gone. |
 | RD06: an undone load left a jump confirmed | The reckoning was put back only if an expiry had followed | It is put back whenever the load may have led it on |
 | RD08: an undo brought back rows that were due anyway | An expiry was made again whole, or not at all | It is counted from the last day that remains, as far as the segments' statistics show that |
+
+The median was a bad guess (PE01, PE02, PE12): a young table's one gap to 1970 became its pace, and two adjacent days a month had none. A gap is now usual if it recurs, judged anew at each step, and none of over a year is.
+Undoing the load of a confirmed day takes back the confirmation (PE03).

@@ -5,9 +5,9 @@ PC02 and CB09, found by model testers of rights and of the clients. W31, W33 and
 | How it showed | Cause | Fix |
 |---|---|---|
 | Sessions that a change of flags had ended worked again once it was put back | Their key came of the flags alone | The catalog counts the changes, and a session names the count |
-| A session kept a group that a later sign-in lacked | Nothing remembered a sign-in | The catalog has each user's last, and a session is narrowed to it |
+| A session kept a group that a later sign-in lacked | Nothing remembered a sign-in | The catalog has each user's last, and a session with more ends. Narrowing it lifted a group's limit (PE11). |
 | The view of somebody who had left the company lent for ever | They never sign in again | Their groups lapse after 30 days, by a clock that most workers share |
-| A token that was deleted on one machine worked on the others | Each reads its own file | A coordinator tells the catalog of lines that its file loses, and regains |
+| A token that was deleted on one machine worked on the others | Each reads its own file | A coordinator tells the catalog of lines that its file loses, and regains. Regaining undoes it for all, since another may have been retired (PE08). |
 | Deleting an author's token opened their restored or upgraded view | No token meant "not issued here yet" | The view records that its author has had one |
 | A query that Flight SQL refused to describe had no address | Only running it took one | Every call does |
 

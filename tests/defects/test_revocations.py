@@ -39,14 +39,14 @@ def test_CB09_a_session_that_was_signed_out_stays_so(company):  # noqa: F811
         assert is_known(cluster, session) == (old == new)
 
 
-def test_W33_a_session_loses_what_its_user_lacks_at_a_later_sign_in(company):  # noqa: F811
+def test_W33_a_session_ends_if_its_user_lacks_a_group_at_a_later_sign_in(company):  # noqa: F811
     cluster, sign_in = company
     session = sign_in("staff", "hr")
     assert may(cluster, session, "SELECT pay FROM payroll")
-    sign_in("staff")
-    assert may(cluster, session, "SELECT 1") and not may(cluster, session, "SELECT pay FROM payroll")
+    later = sign_in("staff")
+    assert is_known(cluster, later) and not is_known(cluster, session)
     assert not sign_in("guests")
-    assert not is_known(cluster, session)
+    assert not is_known(cluster, later)
     assert may(cluster, sign_in("staff", "hr"), "SELECT pay FROM payroll")
 
 

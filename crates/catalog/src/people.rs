@@ -53,13 +53,8 @@ impl People {
                 for token in lost {
                     self.revoked_tokens.entry(token).or_default().insert(coordinator.clone());
                 }
-                for token in regained {
-                    let mut others = self.revoked_tokens.remove(&token).unwrap_or_default();
-                    others.remove(&coordinator);
-                    if !others.is_empty() {
-                        self.revoked_tokens.insert(token, others);
-                    }
-                }
+                // Others that lost it may be gone, and those whose files still lack it refuse it anyway.
+                regained.iter().for_each(|token| drop(self.revoked_tokens.remove(token)));
             }
         }
     }

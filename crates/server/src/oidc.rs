@@ -3,7 +3,7 @@
 //! The provider is asked once, at sign-in. The user is then given a *session*: a token of Ballpark's own that names
 //! them, their role and their groups, and that works wherever any token does until it expires. Sessions, and
 //! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers them. The catalog has
-//! what ends a session early, or takes a group from it.
+//! what ends a session early.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -190,11 +190,10 @@ impl Oidc {
         Ok(caller)
     }
 
-    /// A session has nothing that its user lacked at a later sign-in.
+    /// One that has a former group has ended. Taking only that group from it could lift the group's limits.
     pub fn session(&self, token: &str, coordinator: &Coordinator) -> Option<Caller> {
-        let mut caller = from_provider(self.open(&purpose_of_sessions(&coordinator.catalog.known()), token)?);
-        coordinator.drop_former_groups(&mut caller);
-        Some(Caller { role: self.options.role_of(&caller)?, ..caller })
+        let caller = self.open(&purpose_of_sessions(&coordinator.catalog.known()), token);
+        caller.map(from_provider).filter(|caller| !coordinator.has_former_groups(caller))
     }
 
     /// Whether a role is given to a group of this name.

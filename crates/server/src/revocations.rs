@@ -32,14 +32,19 @@ impl Gateway {
 
     /// Once for each start. Otherwise coordinators whose flags differ would sign everybody out without end.
     pub async fn record_terms(&self) -> Result<()> {
-        let record = || self.coordinator.record_terms(self.oidc.as_ref().map(|it| it.terms.as_str()));
+        let Some(oidc) = &self.oidc else { return Ok(()) };
+        let record = || self.coordinator.record_terms(&oidc.terms);
         self.terms_recorded.get_or_try_init(record).await.copied()
     }
 
     async fn look_for_revocations(&self, seen: &mut Seen) -> Result<()> {
         let has = self.tokens.hashes()?;
         let had = std::mem::replace(&mut seen.at_last_look, has.clone());
-        // An empty file is an accident that should stay on this machine. One look may catch a file that is half written.
+        // A file that is empty, or has been begun again, is an accident that should stay on this machine.
+        if !has.is_empty() && has.is_disjoint(&seen.ever) {
+            seen.ever.clear();
+        }
+        // One look may catch a file that is half written.
         let is_lost = |hash: &&String| !(has.is_empty() || has.contains(*hash) || had.contains(*hash));
         let lost = Vec::from_iter(seen.ever.iter().filter(is_lost).cloned());
         seen.ever.extend(has.iter().cloned());

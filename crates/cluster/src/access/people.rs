@@ -22,12 +22,9 @@ impl Coordinator {
         self.catalog.signer().sign("people", text.as_bytes())
     }
 
-    /// Signs everybody out, unless these `terms` of signing in are the last that the catalog was told. With no provider there are none.
-    pub async fn record_terms(&self, terms: Option<&str>) -> Result<()> {
-        if terms.is_none() && self.catalog.known().people.terms.is_none() {
-            return Ok(());
-        }
-        let digest = self.digest_of(terms.unwrap_or_default());
+    /// Signs everybody out, unless these `terms` of signing in are the last that the catalog was told.
+    pub async fn record_terms(&self, terms: &str) -> Result<()> {
+        let digest = self.digest_of(terms);
         if self.catalog.latest().await?.people.terms.is_none_or(|last| last.digest != digest) {
             self.catalog.commit(Change::People(PeopleChange::Terms { digest, day: today() })).await?;
         }
@@ -49,11 +46,11 @@ impl Coordinator {
         if has_lost_any { self.witness_nothing().await } else { Ok(()) }
     }
 
-    /// Leaves a session only the groups that its user still had at their last sign-in.
-    pub fn drop_former_groups(&self, session: &mut Caller) {
-        if let Some(last) = self.catalog.known().people.sign_ins.get(&session.name) {
-            session.groups.retain(|group| last.groups.contains(&self.digest_of(group)));
-        }
+    /// Whether a session has a group that its user lacked at their last sign-in.
+    pub fn has_former_groups(&self, session: &Caller) -> bool {
+        let known = self.catalog.known();
+        let last = known.people.sign_ins.get(&session.name);
+        last.is_some_and(|last| session.groups.iter().any(|it| !last.groups.contains(&self.digest_of(it))))
     }
 
     /// Takes the hashes that this coordinator's tokens file has, and those that it has `lost`.

@@ -8,6 +8,9 @@ use itertools::Itertools;
 
 /// No shorter gap is unusual, unless it is longer than the retention itself.
 const WEEK: i64 = 7;
+const QUARTER: i64 = 92;
+/// No longer gap is a table's pace.
+const YEAR: i64 = 366;
 
 /// The longest gap that needs no precedent.
 pub(super) fn free_gap(days_kept: i64) -> i64 {
@@ -39,10 +42,10 @@ pub(super) fn through(days: impl Iterator<Item = i64>) -> Option<Reckoning> {
 /// Only the gaps that the reckoning itself has passed are precedents. Rows that come or go behind it are none.
 fn usual_gap(reckoning: &Reckoning) -> i64 {
     let days = reckoning.earlier.iter().chain([&reckoning.day]);
-    let gaps = days.tuple_windows().map(|(earlier, later)| later - earlier).sorted().collect_vec();
-    let Some(median) = gaps.get(gaps.len().saturating_sub(1) / 2) else { return 0 };
-    // The longest may itself have been a jump. Weekends are usual if they recur, and longer gaps only if most are such.
-    gaps[gaps.len().saturating_sub(2)].min(*median.max(&(WEEK / 2)))
+    let gaps = days.tuple_windows().map(|(earlier, later)| later - earlier).sorted().rev().collect_vec();
+    let longest = |most: i64, nth: usize| gaps.iter().copied().filter(|gap| *gap <= most).nth(nth);
+    // The longest may itself have been a jump, so a gap must recur, and a long one twice. A young table has only its first.
+    longest(QUARTER, 1).or(longest(QUARTER, 0)).max(longest(YEAR, 2)).unwrap_or(0)
 }
 
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
@@ -53,9 +56,8 @@ pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckonin
     if from.earlier.is_empty() {
         reached = through(passed.iter().copied()).unwrap_or(reached);
     }
-    let longest = free_gap(days_kept).max(2 * usual_gap(&reached));
     for &day in ahead {
-        if day - reached.day > longest {
+        if day - reached.day > free_gap(days_kept).max(2 * usual_gap(&reached)) {
             return Reckoning { jumped_to: days.last().copied(), ..reached };
         }
         reached = reached.moved_to(day);

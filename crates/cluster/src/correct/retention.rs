@@ -254,13 +254,30 @@ impl Coordinator {
         load: &Revision,
         day: i64,
         history: &History,
-    ) -> Option<Reckoning> {
-        let before = self.catalog.at(load.version - 1).await.ok()?;
-        let table = before.tables.values().find(|table| table.id == load.table_id)?;
-        let first = || jumps::through(Expiry::under(String::new(), table, day - 1)?.known.into_iter());
-        let from = before.reckonings.get(&table.id).cloned().or_else(first)?;
+    ) -> Result<Option<Reckoning>> {
+        let before = self.catalog.at(load.version - 1).await?;
+        let Some(table) = before.tables.values().find(|table| table.id == load.table_id) else {
+            return Ok(None);
+        };
+        let from = match before.reckonings.get(&table.id) {
+            Some(kept) => Some(kept.clone()),
+            None => self.reckoning_before_any_pass(&before, table, day - 1).await?,
+        };
         let mut spans = load.loaded.iter().filter_map(|&id| table.days_of(&*history.last_seen(id)?));
-        (from.day < day && spans.any(|(first, last)| first < day && from.day < last)).then_some(from)
+        Ok(from.filter(|from| from.day < day && spans.any(|(first, last)| first <= day && from.day < last)))
+    }
+
+    async fn reckoning_before_any_pass(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        latest: i64,
+    ) -> Result<Option<Reckoning>> {
+        let rule = Expiry::under(table.retention.clone().unwrap_or_default(), table, latest);
+        let Some(rule) = rule else { return Ok(None) };
+        let Some(first) = self.first_reckoning(table, &rule).await? else { return Ok(None) };
+        let days = self.days_with_rows(snapshot, table, &rule, None).await?;
+        Ok(Some(jumps::follow(&first, &Vec::from_iter(days.iter().map(|it| it.0)), rule.days_kept())))
     }
 
     /// The day from before a load, if only the load's days may have led the reckoning on to that of a later expiry.
@@ -269,11 +286,15 @@ impl Coordinator {
         load: &Revision,
         expiry: &Revision,
         history: &History,
-    ) -> Option<i64> {
-        let day = counted_from(expiry).filter(|_| load.version < expiry.version)?;
-        let from = self.led_on_from(load, day, history).await?.day;
-        let rule = Expiry::of(&*self.table_of(expiry).await?, day)?;
-        (day - from > jumps::free_gap(rule.days_kept())).then_some(from)
+    ) -> Result<Option<i64>> {
+        let Some(day) = counted_from(expiry).filter(|_| load.version < expiry.version) else {
+            return Ok(None);
+        };
+        let Some(rule) = self.table_of(expiry).await.and_then(|then| Expiry::of(&then, day)) else {
+            return Ok(None);
+        };
+        let from = self.led_on_from(load, day, history).await?.map(|from| from.day);
+        Ok(from.filter(|from| day - from > jumps::free_gap(rule.days_kept())))
     }
 
     async fn table_of(&self, revision: &Revision) -> Option<Arc<Table>> {

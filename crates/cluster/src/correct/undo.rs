@@ -89,7 +89,7 @@ impl Coordinator {
         };
         for gone in Vec::from_iter(revisions.iter().filter(is_gone)) {
             for expiry in &revisions {
-                let Some(before) = self.bridged_from(gone, expiry, &history).await else { continue };
+                let Some(before) = self.bridged_from(gone, expiry, &history).await? else { continue };
                 unfounded.entry(expiry.version).or_insert(before);
                 are_stale |= gone.version == load.version;
             }
@@ -144,7 +144,7 @@ impl Coordinator {
             .reckonings
             .get(&table_id)
             .map(|it| self.led_on_from(&load, it.day, &history));
-        let change = match OptionFuture::from(reached).await.flatten() {
+        let change = match OptionFuture::from(reached).await.transpose()?.flatten() {
             Some(reckoning) => Change::Together(vec![change, Change::Reckon { table_id, reckoning }]),
             None => change,
         };

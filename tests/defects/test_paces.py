@@ -1,0 +1,122 @@
+"""What a retention takes for a table's usual pace, and what for a jump."""
+
+import pytest
+from harness import eventually
+from test_retention import ids, jump
+
+SMALL = "--workers 1 --partitions 1"
+# Days are counted from 2020. Exports write this for "no date".
+YEAR_1970 = -18262
+
+
+def load(cluster, days, flags=""):
+    rows = f"SELECT i::BIGINT AS id, DATE '2020-01-01' + i AS day FROM unnest({list(days)}) t(i)"
+    cluster.load("t", rows, f"--time-column day {flags}")
+
+
+def retain(cluster, days):
+    cluster.sql(f"ALTER TABLE t SET (retention = '{days} days')")
+
+
+def confirm(cluster):
+    day = eventually(lambda: jump(cluster, "t"))["to"]
+    cluster.sql(f"ALTER TABLE t SET (newest_day = '{day}')")
+
+
+def assert_held(cluster, days):
+    eventually(lambda: jump(cluster, "t") or not {*days} <= {*ids(cluster, "t")})
+    assert {*days} <= {*ids(cluster, "t")}
+
+
+@pytest.mark.parametrize("first", [[YEAR_1970, 0], [*range(-3200, 0, 400), *range(7)]], ids=["one", "scattered"])
+def test_PE01_misdated_old_rows_are_no_precedent_for_a_stray(up, first):
+    cluster = up(SMALL)
+    load(cluster, first)
+    retain(cluster, 90)
+    eventually(lambda: ids(cluster, "t")[0] == 0 or jump(cluster, "t"))
+    load(cluster, [*range(7, 30), 700])
+    assert_held(cluster, range(7, 30))
+
+
+def test_PE01_nor_when_the_retention_comes_last(up):
+    cluster = up(SMALL)
+    for days in [YEAR_1970, 0], range(1, 30), [1500]:
+        load(cluster, days)
+    retain(cluster, 90)
+    assert_held(cluster, range(30))
+
+
+def test_PE01_nor_is_one_confirmed_jump(up):
+    cluster = up(SMALL)
+    load(cluster, [0])
+    retain(cluster, 90)
+    load(cluster, [700])
+    confirm(cluster)
+    load(cluster, [*range(701, 760), 1900])
+    assert_held(cluster, range(700, 760))
+
+
+def test_PE02_a_table_with_two_days_in_each_month_is_not_held(up):
+    cluster = up(SMALL)
+    load(cluster, [30 * month + day for month in range(12) for day in (0, 1)])
+    retain(cluster, 180)
+    eventually(lambda: jump(cluster, "t") or ids(cluster, "t")[0] == 151)
+    assert not jump(cluster, "t")
+
+
+def test_PE03_undoing_a_confirmed_stray_does_not_confirm_an_earlier_one(up):
+    cluster = up(SMALL)
+    load(cluster, range(30))
+    retain(cluster, 29)
+    load(cluster, [100])
+    load(cluster, [200], "--load-id stray")
+    eventually(lambda: (jump(cluster, "t") or {}).get("to") == "2020-07-19")
+    confirm(cluster)
+    eventually(lambda: ids(cluster, "t") == [200])
+    cluster.run("undo", "t", "stray")
+    assert_held(cluster, range(30))
+
+
+@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
+def test_PE04_undoing_one_day_brings_back_no_rows_that_later_loads_made_expire(up):
+    cluster = up(SMALL)
+    load(cluster, range(-1, 30))
+    retain(cluster, 29)
+    eventually(lambda: ids(cluster, "t")[0] == 0)
+    load(cluster, [30], "--load-id day")
+    load(cluster, range(31, 60))
+    eventually(lambda: ids(cluster, "t")[0] == 30)
+    cluster.sql("ALTER TABLE t SET (retention = NULL)")
+    cluster.run("undo", "t", "day")
+    assert ids(cluster, "t") == [*range(31, 60)]
+
+
+@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
+def test_PE05_a_restored_table_keeps_its_pace(up, tmp_path):
+    cluster = up(SMALL)
+    load(cluster, range(0, 211, 30))
+    retain(cluster, 20)
+    eventually(lambda: ids(cluster, "t") == [210])
+    cluster.run("backup", tmp_path / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", tmp_path / "backup", "t")
+    load(cluster, [240])
+    eventually(lambda: jump(cluster, "t") or ids(cluster, "t") == [240])
+    assert not jump(cluster, "t")
+
+
+def test_PE12_a_day_that_is_confirmed_after_a_restore_does_not_become_the_tables_pace(up, tmp_path):
+    cluster = up(SMALL)
+    load(cluster, range(-1, 100))
+    retain(cluster, 99)
+    eventually(lambda: ids(cluster, "t")[0] == 0)
+    cluster.sql("ALTER TABLE t SET (retention = NULL)")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", tmp_path / "backup", "t")
+    load(cluster, range(100, 400))
+    cluster.sql("ALTER TABLE t SET (newest_day = '2021-02-03')")
+    retain(cluster, 99)
+    eventually(lambda: ids(cluster, "t")[0] == 300)
+    load(cluster, [900])
+    assert_held(cluster, range(300, 400))
