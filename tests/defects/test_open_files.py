@@ -22,3 +22,26 @@ def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
     (text, wanted), table = UNMARKED[bug], bug.lower()
     if accepts(cluster, "load", table, "-", input=text) and value(cluster, f"SELECT MAX(x) FROM {table}") != wanted:
         raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_FE06_a_sync_with_a_wider_filter_loads_the_rest_or_refuses(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("id,v\n1,10\n2,25\n3,31\n")
+    cluster.run("sync", "synced", tmp_path, "--where", "id = 1")
+    is_done = accepts(cluster, "sync", "synced", tmp_path, "--follow-deletions")
+    if is_done and value(cluster, "SELECT COUNT(*) FROM synced") != 3:
+        raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+@pytest.mark.parametrize(
+    ("bug", "text"),
+    [
+        ("FE07", "id,rate\n1,2.5\n2,2.10\n3,2.25\n4,3.2\n"),
+        ("FE08", "city,brand,eur\nParis,Shell,1.79\nParis,Total,1.81\nLyon,Shell,1.75\nLyon,Total,1.77\n"),
+    ],
+    ids=["FE07", "FE08"],
+)
+def test_data_that_looks_like_something_else_loads(cluster, bug, text):
+    if not accepts(cluster, "load", bug.lower(), "-", input=text):
+        raise StillOpen

@@ -31,7 +31,7 @@ const BLOCK_BYTES: usize = 64 << 20;
 /// What an array costs besides its values, so that a flood of tiny batches fills a block too.
 const ARRAY_OVERHEAD_BYTES: usize = 256;
 
-/// A load passes on a turn that is wanted once it has waited so long for the rows of one block.
+/// A load passes on a turn that is wanted once it has waited so long for rows during that turn.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// It keeps up to so much of the block meanwhile, so that a small load stays whole.
 const KEPT_BYTES: usize = 1 << 20;
@@ -157,7 +157,6 @@ pub(super) fn blocks(
             while taken < batch.num_rows() {
                 if block.rows >= most_rows || block.bytes >= BLOCK_BYTES {
                     yield Block { is_whole_load: false, ..mem::take(&mut block) };
-                    waited = Duration::ZERO;
                 }
                 let rest = batch.slice(taken, (most_rows - block.rows).min(batch.num_rows() - taken));
                 let (rows, bytes) = rows_within(rest.columns(), BLOCK_BYTES - block.bytes);

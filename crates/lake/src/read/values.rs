@@ -20,6 +20,8 @@ use crate::survey::{Kind, is_number_or_date};
 const DOUBLE_DIGITS: usize = 15;
 /// No amount has more places than this. A number that does was printed from a double.
 const AMOUNT_PLACES: usize = 6;
+/// A whole number with up to so many places before its exponent is taken to be round, and not rounded.
+const ROUND_PLACES: usize = 3;
 
 pub const DATES_ADVICE: &str = "give --dates dmy if the day is first, or --dates mdy if the month is";
 pub const DECIMAL_ADVICE: &str = "give the decimal separator with --decimal point or --decimal comma";
@@ -110,16 +112,7 @@ pub fn parse_some_plain<'a>(
     is_plain: impl Fn(usize) -> bool,
 ) -> Result<ArrayRef, Misfit> {
     let reader = PrimitiveReader { column, is_plain: &is_plain };
-    // A column of floats has `-999.0` for the mark `-999`.
-    let adds_nothing =
-        |rest: &str| rest.is_empty() || column.data_type.is_numeric() && rest.trim_end_matches('0') == ".";
-    let is_null = |value: &str| {
-        column
-            .nulls
-            .iter()
-            .any(|null| value.trim_ascii().strip_prefix(null.as_str()).is_some_and(adds_nothing))
-    };
-    let values = values.map(|value| value.filter(|value| !is_null(value)));
+    let values = values.enumerate().map(|(index, value)| value.filter(|it| !reader.is_null(index, it)));
     let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
     let is_amount = |value: &str| may_round || !is_code(value);
     // A guess is made again for a value in another spelling.
@@ -197,6 +190,30 @@ struct PrimitiveReader<'a> {
 }
 
 impl PrimitiveReader<'_> {
+    #[inline]
+    fn is_null(&self, index: usize, value: &str) -> bool {
+        self.column.nulls.iter().any(|null| {
+            let value = value.trim_ascii();
+            value
+                .strip_prefix(null.as_str())
+                .is_some_and(|rest| rest.is_empty() || self.only_adds_places(index, value, null))
+        })
+    }
+
+    /// A column of floats has `-999.0` for the mark `-999`. But `999.000` may be thousands.
+    fn only_adds_places(&self, index: usize, value: &str, mark: &str) -> bool {
+        let Column { data_type, notation, .. } = self.column;
+        let is_mark =
+            |plain: &str| plain.strip_prefix(mark).is_some_and(|it| it.trim_end_matches('0') == ".");
+        if !data_type.is_numeric() {
+            false
+        } else if notation.has_plain_points() || (self.is_plain)(index) {
+            is_mark(value) && !(data_type.is_integer() && value.ends_with(".000"))
+        } else {
+            notation.number(value).is_some_and(|it| is_mark(&it))
+        }
+    }
+
     /// `parse` knows only the plain spelling. It is tried first, unless it could take a thousands separator for a decimal point.
     fn read<'a, T: ArrowPrimitiveType>(
         &self,
@@ -227,16 +244,24 @@ impl PrimitiveReader<'_> {
 /// `any_spelling` also takes R's `1e+05` and a database's `5.0000`.
 #[inline]
 fn integer<T: std::str::FromStr + TryFrom<i128>>(value: &str, any_spelling: bool) -> Option<T> {
-    // Excel's `1.23457E+11` has lost digits.
     let exactly = || {
         decimal(value, 38, 0, false)
-            .filter(|_| any_spelling && !value.ends_with(".000") && !value.contains('E'))
+            .filter(|_| any_spelling && !value.ends_with(".000") && !may_have_lost_digits(value))
     };
     value
         .parse()
         .ok()
         .or_else(|| value.strip_suffix(".0").or_else(|| value.strip_suffix(".00"))?.parse().ok())
         .or_else(|| exactly()?.try_into().ok())
+}
+
+/// Of a whole number. Excel's `1.23457E+11` and awk's `1.23457e+11` were cut to fit, while R's `1.2e+07` is just round.
+fn may_have_lost_digits(number: &str) -> bool {
+    let Some((mantissa, exponent)) = number.split_once('e') else { return number.contains('E') };
+    let places = mantissa.split_once('.').map_or(0, |(_, places)| places.len());
+    exponent
+        .parse()
+        .is_ok_and(|power: usize| power >= DOUBLE_DIGITS || places > ROUND_PLACES && power > places)
 }
 
 /// pandas writes a date in JSON as `2026-01-01T00:00:00.000`.

@@ -116,11 +116,11 @@ pub fn is_conclusive(rows: Rows, field: usize) -> bool {
         && (0..field).all(|field| is_key_or_blank(field) && !lacks_amount(field))
         && (field + 1..rows.fields).any(is_amount)
         && (field + 1..rows.fields).all(|field| is_key_or_blank(field) || is_amount(field))
-        && !(group.is_empty() && is_a_name(rows, field))
+        && !(cell(field).eq_ignore_ascii_case("total") && is_a_name(rows, field))
 }
 
 /// Whether the word is one more name in its group, as in `Paris,Total,1.79` under `Paris,Shell,1.81`. It is if it has been one
-/// before, or if the amounts are like those of the group, and can be neither their sums nor their averages.
+/// before, or if the amounts are a little below all those of the group, as no sum, average or distinct count is.
 fn is_a_name(rows: Rows, label: usize) -> bool {
     let last = rows.len() - 1;
     let above = (0..last).rev().take(NEAREST_ROWS);
@@ -129,9 +129,8 @@ fn is_a_name(rows: Rows, label: usize) -> bool {
     let is_one_more = |field, mark| {
         let own = amount(rows.cell(last, field), mark)?;
         let others = group.clone().filter_map(|row| amount(rows.cell(row, field), mark));
-        let (least, most) = others.clone().minmax().into_option()?;
-        let is_near = (0.8 * least..least).contains(&own) || most < own && own < 1.2 * most;
-        Some(is_near && (others.clone().count() == 1 || own < 0.8 * others.sum::<f64>()))
+        let least = others.reduce(f64::min)?;
+        Some((0.8 * least..least).contains(&own))
     };
     let with_mark = |mark| (label + 1..rows.fields).filter_map(|it| is_one_more(it, mark)).all_equal_value();
     (0..label).any(|field| !is_blank(rows.cell(last, field)))

@@ -61,6 +61,8 @@ pub struct Row {
     pub has_label: bool,
     /// The others, if they differ from the row above.
     pub own: Fields,
+    /// Those of them in which the row above has a value too.
+    changed: Fields,
     /// Of each of the first fields.
     pub hashes: Vec<u64>,
     /// For each measure. It is zero where there is none.
@@ -70,6 +72,7 @@ pub struct Row {
 impl Row {
     /// Becomes the next row of the file.
     pub fn advance(&mut self, rows: Rows, at: usize, shape: &Shape) {
+        let filled_above = if self.number == 0 { 0 } else { !self.lacking };
         (self.number, self.lacking, self.has_label, self.own) = (self.number + 1, 0, false, 0);
         self.hashes.resize(rows.fields.min(Fields::BITS as usize), 0);
         for (field, hash) in self.hashes.iter_mut().enumerate() {
@@ -82,9 +85,18 @@ impl Row {
                 self.own |= 1 << field;
             }
         }
+        self.changed = self.own & filled_above;
         self.amounts.clear();
         let amounts = shape.measures.iter().map(|&(field, mark)| amount(rows.cell(at, field), mark));
         self.amounts.extend(amounts.map(|it| it.unwrap_or(0.0)));
+    }
+
+    /// Whether it lacks the key, and has no more than a label of its own before it. A payment that settles the invoices above
+    /// has also its own id or day. Numbers count as one, since they may be sums.
+    pub fn may_sum_over(&self, key: usize, texts: Fields) -> bool {
+        let changed = self.changed & ((1 << key) - 1);
+        self.lacks(key)
+            && (self.has_label || (changed & texts).count_ones() + u32::from(changed & !texts != 0) < 2)
     }
 
     pub fn lacks(&self, key: usize) -> bool {

@@ -17,6 +17,7 @@ fn without_outliers(mut tally: Tally) -> Tally {
 /// Each subtotal follows its rows, and may be followed by those of wider groups.
 pub struct Below {
     key: usize,
+    texts: Fields,
     /// The fields in which a subtotal has no value of its own.
     shared: Option<Fields>,
     columns: Vec<Column>,
@@ -45,14 +46,14 @@ impl Below {
     /// Subtotals that `are_bare` have nothing but amounts and the keys of the row above. Others may have any label.
     pub fn new(key: usize, shape: &Shape, are_bare: bool) -> Self {
         let shared = are_bare.then_some(((1 << key) - 1) | shape.texts);
-        Self { key, shared, columns: vec![Column::default(); shape.measures.len()] }
+        Self { key, texts: shape.texts, shared, columns: vec![Column::default(); shape.measures.len()] }
     }
 }
 
 impl Layout for Below {
     fn add(&mut self, row: &Row) {
         let (has_key, before) = (!row.lacks(self.key), (1 << self.key) - 1);
-        let may_be_total = !has_key && row.own & self.shared.unwrap_or(0) == 0;
+        let may_be_total = row.may_sum_over(self.key, self.texts) && row.own & self.shared.unwrap_or(0) == 0;
         for (column, &amount) in self.columns.iter_mut().zip(&row.amounts) {
             if may_be_total && column.takes_total(row, amount, before, self.shared.is_some()) {
                 continue;
@@ -119,6 +120,7 @@ impl Column {
 /// Each subtotal heads its rows, as in an outline.
 pub struct Above {
     key: usize,
+    texts: Fields,
     /// For each column, with the rows whose groups are still open, the widest first.
     columns: Vec<(Tally, Vec<Heading>)>,
     follows_data: bool,
@@ -134,7 +136,12 @@ struct Heading {
 
 impl Above {
     pub fn new(key: usize, shape: &Shape) -> Self {
-        Self { key, columns: vec![Default::default(); shape.measures.len()], follows_data: false }
+        Self {
+            key,
+            texts: shape.texts,
+            columns: vec![Default::default(); shape.measures.len()],
+            follows_data: false,
+        }
     }
 }
 
@@ -158,9 +165,9 @@ fn close(tally: &mut Tally, open: &mut Vec<Heading>, kept: usize) {
 
 impl Layout for Above {
     fn add(&mut self, row: &Row) {
-        let has_key = !row.lacks(self.key);
+        let is_data = !row.may_sum_over(self.key, self.texts);
         for ((tally, open), &amount) in self.columns.iter_mut().zip(&row.amounts) {
-            if !has_key {
+            if !is_data {
                 if self.follows_data || open.len() == LEVELS {
                     close(tally, open, LEVELS);
                 }
@@ -172,7 +179,7 @@ impl Layout for Above {
                 heading.group = heading.group.plus(Group::of(amount, true));
             }
         }
-        self.follows_data = has_key;
+        self.follows_data = is_data;
     }
 
     fn finish(mut self: Box<Self>) -> Vec<Tally> {
