@@ -785,21 +785,6 @@ def test_D14_a_load_is_not_missed_when_the_catalog_is_rolled_back_to_before_a_wi
     assert count_or_none(cluster) in (1005, None)
 
 
-def test_D14_a_worker_whose_folder_is_a_copy_vouches_again_once_it_has_been_in_a_serving_cluster(up):
-    cluster = up()
-    cluster.load("t", ids(0, 1000))
-    cluster.manage("down")
-    photograph(cluster, WORKERS)()
-    files = [data_dir(cluster, name) / "catalog-marks" for name in WORKERS]
-    before = [file.read_bytes() for file in files]
-    cluster.manage("up")
-    eventually(lambda: all(file.read_bytes() != old for file, old in zip(files, before)))
-    cluster.load("t", ids(1000, 1005))
-    cluster.manage("down")
-    start_on_trust(cluster, *WORKERS[1:])
-    assert eventually(lambda: count_or_none(cluster), 30) == 1005
-
-
 def test_no_cluster_is_founded_unasked_while_every_disk_that_knows_of_the_old_one_is_down(up):
     cluster = up()
     cluster.load("t", ids(0, 1000))

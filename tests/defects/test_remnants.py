@@ -578,7 +578,7 @@ def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, ke
     cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(200000) r(i)", "--shard-key id")
     sql = f"SELECT SUM(a.v + b.v) FROM a JOIN {{}} ON a.{key} = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
     query = Query(cluster, sql.format("b"))
-    outcome = query.outcome(15)
+    outcome = query.outcome(5)
     query.disconnect()
     expect(outcome == "exact", outcome)
     assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
