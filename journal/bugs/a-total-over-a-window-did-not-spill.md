@@ -14,3 +14,6 @@ by which such an attempt joins. So a side of up to 512 KiB is hashed even then (
 **Cost.** None at a first attempt. A later one reads the rows once more for each kind of partition.
 
 **What is left.** Rows that might differ when read again, as under a `LIMIT`, are not rewritten. Nor are `NTILE`, `PERCENT_RANK`, `CUME_DIST` and ordered frames that reach to the partition's end.
+
+**The rewriting is undone, so the bug is open.** A window over a runaway join, which had been refused for memory, now ran for over seven minutes, and two tests of test_runaways.py failed by that.
+The code is in `11828716`. It needs a bound on the rows that are read again.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
-use ballpark_sql::{Moved, fully_reduced, may_drop_pairs, with_totals_joined};
+use ballpark_sql::{Moved, fully_reduced, may_drop_pairs};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -134,13 +134,12 @@ impl Attempt<'_> {
         let (vouching, order) = (members.clone(), self.query.order.clone());
         let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
         let share = fractions.largest_input() / network.workers.max(1) as u64;
-        let (joins, is_frugal) = (self.joins, self.manner != Manner::Quick);
+        let joins = self.joins;
         let work = async move {
             let logical = match joins {
                 Joins::Reduced(moved) => fully_reduced(plan.logical.clone(), moved).map_err(Error::bug)?,
                 Joins::Watched | Joins::AsTheyAre => plan.logical.clone(),
             };
-            let logical = if is_frugal { with_totals_joined(logical)? } else { logical };
             let is_watched = joins == Joins::Watched && may_drop_pairs(&logical);
             let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
             let planner = setting.into_planner(known, pieces, spare_pairs);
