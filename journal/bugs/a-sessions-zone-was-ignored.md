@@ -25,10 +25,9 @@ Its difference of instants counts a day of 25 hours as 24. And its `t IN (SELECT
 A second model tester compared it with PostgreSQL. A union, a `CASE` or `VALUES` that began with a date, a text or NULL had that type until it was coerced, and so was not followed as an instant (FE01, FE02).
 The pass now gives them their type. A unit of `date_trunc` that was computed from constants was not read (FE03).
 
-**What is left.** FE04: DataFusion finds a frame's bounds by adding to the key that it sorts by. In UTC they would be an hour off for a whole range after each change, and in local time they are wrong only in the hour of the change. A fix needs
-bounds that are computed apart from the order, which was not tried.
+A `RANGE` of days (FE04) has [a file of its own](a-frame-was-sorted-by-local-time.md).
 
-W11 has no fix. An earlier release stored `TIMESTAMPTZ '12:00+00'` and `TIMESTAMP '12:00'` as the same bytes under the same schema, and JDBC in Tokyo must show 21:00 for one and 12:00 for the other.
+**What is left.** W11 has no fix. An earlier release stored `TIMESTAMPTZ '12:00+00'` and `TIMESTAMP '12:00'` as the same bytes under the same schema, and JDBC in Tokyo must show 21:00 for one and 12:00 for the other.
 Only the table's owner knows which it was. The same holds for W18: a `TIME` and a `VARCHAR` of `12:30:00` were stored alike, and `<= '12:30'` must be true of one and false of the other.
 
 **Tests.** `tests/defects/test_session_zone.py` and `test_instants.py`.

@@ -18,5 +18,6 @@
 After that: an `EXTRACT` does not count if its span can be followed back, through subqueries, joins and aggregates, to no such sum (`may_be_a_sum`). `test_a_sum_of_durations_is_ranked_*` shows it.
 A tester who did not write it took such sums and other spans apart through subqueries, joins, windows and a view, in some 45 queries. None was wrong or newly refused.
 
-**What is left.** A query that does take such a sum apart, or a span out of a union or a window, still cannot rank one. That needs a `MAX` of intervals by their length, which was not tried.
-One case of `test_a_query_that_was_right_before_*` in `tests/defects/test_remnants.py` is expected to fail.
+`MIN` and `MAX` of intervals are now the first by length, which keeps its own parts (`the_extremes_of_intervals_*` in `tests/defects/sql/types.sql`).
+
+**What is left.** In a query that takes such a sum apart, one is still refused as a key, or under `GREATEST`.

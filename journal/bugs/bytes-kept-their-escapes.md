@@ -16,6 +16,6 @@
 
 After that: those have theirs, and `decode(..)` itself gives the text as it is, though not as a subquery's column. DuckDB has no such function.
 A tester who did not write it compared five such queries with DuckDB, and all agreed.
-Another found that such bytes are now refused if they are joined to a text and then compared with bytes, and so is a `concat` of bytes that are not UTF-8. That stays, since the old fault was a wrong answer: `joined_bytes` in `tests/defects/test_remnants.py` is expected to fail.
+Another found that such bytes are now refused if they are joined to a text and then compared with bytes, and so is a `concat` of bytes that are not UTF-8. The comparison is now answered: DuckDB's escapes are read wherever PostgreSQL reads them alike or not at all (`joined_bytes` in `tests/defects/test_remnants.py`).
 
 Taking the constant for bytes was tried, and undone. It answers that comparison, but DuckDB's `'a'::BYTEA || 'c'` is the text `ac`, and ours became bytes.

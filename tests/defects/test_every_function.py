@@ -4,6 +4,7 @@ A line of every_function.txt is a call, or a call, ` => ` and DuckDB's way to sa
 """
 
 import re
+import statistics
 from pathlib import Path
 
 import duckdb
@@ -67,14 +68,38 @@ def test_a_median_of_decimals_that_are_far_apart(cluster):
     cluster.check("SELECT MEDIAN(v) FROM far")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/sql.md lists these differences")
+def test_no_pattern_cuts_a_letter_in_two(cluster):
+    sql = r"SELECT regexp_replace('aéa', '\B', '-', 'g'), regexp_matches('aéa', '\B')"
+    assert cluster.sql(sql) == [["aéa", False]]
+    with pytest.raises((duckdb.Error, UnicodeDecodeError)):
+        duckdb.connect().execute(sql).fetchall()
+
+
+@pytest.mark.parametrize("test", ["d = {0}1.2551{0}", "d > {0}1.2549{0}", "n >= {0}2.4{0}"])
+def test_a_number_picks_the_same_rows_in_quotes_as_duckdb_does_without(cluster, test):
+    sql = f"SELECT id FROM t WHERE {test}"
+    assert_same(cluster.sql(sql.format("'")), cluster.duckdb.execute(sql.format("")).fetchall())
+
+
+def test_a_variance_of_large_floats_that_differ_little_is_the_true_one(cluster):
+    cluster.load("near", "SELECT range AS id, 1e15 + hash(range) % 64 / 8 AS x FROM range(20000)")
+    truth = statistics.variance(x for (x,) in cluster.duckdb.execute("SELECT x FROM near").fetchall())
+    assert cluster.sql("SELECT VAR_SAMP(x), COVAR_SAMP(x, x) FROM near") == [[pytest.approx(truth, rel=1e-9)] * 2]
+    theirs = [cluster.duckdb.execute(f"SELECT VAR_SAMP(x ORDER BY {key}) FROM near").fetchone()[0] for key in ["id", "x"]]
+    assert theirs[0] != pytest.approx(theirs[1], rel=2e-9)
+
+
 @pytest.mark.parametrize(
     "sql",
     [
-        r"SELECT regexp_matches('aéa', '\B')",
-        "SELECT COUNT(*) FROM t WHERE d = '1.2551'",
+        "SELECT (SELECT n FROM t WHERE id = o.id) FROM t o",
+        "SELECT 1 FROM t a LEFT JOIN t b ON a.id = b.id AND a.n IN (SELECT id FROM t)",
+        "SELECT 1 FROM t WHERE (id, n) NOT IN (SELECT n, id FROM t)",
+        "SELECT 1 FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.n = a.n AND EXISTS (SELECT 1 FROM t WHERE id = a.id AND n = b.n))",
+        "SELECT 1 FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.n = a.n AND a.x > (SELECT AVG(x) FROM t WHERE n = a.n))",
+        "SELECT [1, 2]",
     ],
-    ids=["inside_a_letter", "quoted_number"],
 )
-def test_a_known_difference_from_duckdb(cluster, sql):
-    cluster.check(sql)
+def test_a_subquery_or_a_list_that_cannot_be_run_is_refused_with_advice(cluster, sql):
+    with pytest.raises(Refused, match=r"; (select|join|write|to match)"):
+        cluster.sql(sql)

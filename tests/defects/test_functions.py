@@ -80,6 +80,8 @@ def test_bytes_are_not_read_or_written_with_their_escapes_left_as_they_are(up):
     cluster = up(FLAGS)
     cluster.load("t", r"SELECT unnest(['a', 'it''s', 'say \x61', 'b' || chr(10), NULL]) AS s")
     for value in [r"'\x61'::BYTEA = 'a'::BYTEA", r"'a'::BYTEA = '\x61'", r"'a'::BYTEA IN ('\x61', 'b')", r"TRY_CAST('\x61' AS BYTEA)", "s::BYTEA"]:
+        cluster.check(f"SELECT ({value})::TEXT FROM t")
+    for value in [r"'\x6162'::BYTEA", r"'a'::BYTEA = '\x61 62'", r"TRY_CAST('\141' AS BYTEA)", r"'\\'::BYTEA", r"(s || '\x6')::BYTEA"]:
         assert rows_or_refusal(cluster, f"SELECT {value} FROM t") is None
     cluster.check("SELECT s::BYTEA::TEXT, s::BYTEA = 'a' FROM t WHERE s NOT LIKE 'say%'")
     cluster.check("SELECT s::BYTEA || 'c', concat(s::BYTEA, 'c'), (s::BYTEA || s::BYTEA)::TEXT FROM t WHERE s NOT LIKE 'say%'")

@@ -591,12 +591,9 @@ def test_a_hot_key_that_one_of_two_joins_drops_is_not_paired_by_the_other(up, ke
         "SELECT NULLIF(floor(random())::INT, 0.5) FROM t",
         f"SELECT {'NULLIF(' * 9}n{', 1.0)' * 9} FROM t",
         "SELECT COUNT(*) OVER (ORDER BY b RANGE BETWEEN INTERVAL 30 HOUR FOLLOWING AND INTERVAL 1 DAY FOLLOWING) FROM t",
-        pytest.param(
-            "SELECT EXTRACT(hour FROM (b - a) - (c - a)), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
-            marks=pytest.mark.xfail(raises=StillOpen),
-        ),
+        "SELECT EXTRACT(hour FROM (b - a) - (c - a)), EXTRACT(epoch FROM MAX((b - a) - (c - a))) FROM t GROUP BY 1",
         "SELECT NULLIF(floor(random())::BIGINT, 0.5e0), NULLIF(floor(random())::BIGINT + n, 3e0) FROM t",
-        pytest.param("""SELECT '"'::BYTEA || 'c' = '"c'::BYTEA""", marks=pytest.mark.xfail(raises=StillOpen)),
+        """SELECT '"'::BYTEA || 'c' = '"c'::BYTEA""",
     ],
     ids=["durations", "random", "nested", "inverted", "sum_taken_apart", "random_beside_a_float", "joined_bytes"],
 )

@@ -1,6 +1,8 @@
 """A PostgreSQL session's time zone means what it does in DuckDB, in queries and in changes."""
 
 import datetime
+import itertools
+import re
 from urllib.parse import urlsplit
 
 import psycopg
@@ -25,8 +27,12 @@ VALUES = [
     *["LAG(t, 1, '2026-01-01') OVER (ORDER BY id)", "(SELECT MAX(t) FROM e)::DATE", "wall IN (t - INTERVAL 4 HOUR)"],
     *["t AT TIME ZONE 'UTC'", "wall AT TIME ZONE 'UTC'", "wall AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'"],
     *["wall::DATE", "date_trunc('day', wall) + INTERVAL 1 DAY", "current_date = now()::DATE"],
+    *[f"TIMESTAMPTZ '2026-01-01 12:00{zone}'" for zone in ["+02", "Z", "-03:30", " Europe/Oslo"]],
+    *["TIMESTAMP '2026-01-01 12:00+02'", "t < '2026-03-08 03:00+02'", "NULLIF(wall, t)", "NULLIF(d, t)"],
+    "COUNT(*) OVER (ORDER BY t RANGE INTERVAL 1 DAY PRECEDING) + COUNT(t < 'infinity') OVER (ORDER BY t)",
 ]
 QUERIES = [
+    "SELECT SUM(SUM(id)) OVER (ORDER BY date_trunc('day', t) RANGE INTERVAL 1 DAY PRECEDING) FROM e GROUP BY date_trunc('day', t)",
     "SELECT t::DATE, COUNT(*), MIN(t)::TEXT FROM e GROUP BY 1 HAVING MIN(t) > DATE '2026-03-08'",
     "SELECT date_trunc('day', t)::TEXT, SUM(id) FROM e GROUP BY ROLLUP (date_trunc('day', t))",
     "SELECT * FROM days",
@@ -110,12 +116,41 @@ def test_a_case_of_a_date_and_an_instant_is_sent_as_an_instant(cluster):
         assert all(t == v for t, v in rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frame is sorted by local time")
 def test_FE04_a_frame_of_days_has_no_later_row_in_a_repeated_hour(cluster):
     rows = "(VALUES (TIMESTAMPTZ '2026-11-01 01:45:00-04'), (TIMESTAMPTZ '2026-11-01 01:15:00-05')) v(t)"
     with connect(cluster, "America/New_York") as db:
         sql = f"SELECT COUNT(*) OVER (ORDER BY t RANGE INTERVAL '1 day' PRECEDING) FROM {rows} ORDER BY t"
         assert db.execute(sql).fetchall() == [(1,), (2,)]
+
+
+def moved(span, sign):
+    """As in PostgreSQL. DuckDB takes hours away before days, and may take the first of two hours that clocks repeat."""
+    time = "a.t"
+    for part in re.findall(r"\d+ \w+", span):
+        time = f"({time}::{'TIMESTAMP' if re.search('day|month', part) else 'TIMESTAMPTZ'} {sign} INTERVAL '{part}')::TIMESTAMPTZ"
+    return time
+
+
+@pytest.mark.parametrize("zone", ["America/New_York", "Australia/Lord_Howe", "Asia/Tokyo"])
+def test_FE04_a_frame_has_the_rows_between_its_bounds(cluster, zone):
+    frames = [("-1 day", None), (None, "+1 day"), ("-1 day 1 hour", "+2 days"), ("-1 day", "-23 hours 30 minutes")]
+    frames += [("-8 months", None), ("+7 months 24 days", "+8 months"), ("-238 days", "-1 day")]
+    with connect(cluster, zone) as db:
+        for frame, is_ascending in itertools.product(frames, [True, False]):
+            side = {"-": "PRECEDING", "+": "FOLLOWING"}
+            start, end = (f"INTERVAL '{it[1:]}' {side[it[0]]}" if it else "CURRENT ROW" for it in frame)
+            window = f"ORDER BY t {'ASC' if is_ascending else 'DESC'} RANGE BETWEEN {start} AND {end}"
+            ours = db.execute(f"SELECT id, SUM(id) OVER ({window}) FROM e ORDER BY id").fetchall()
+            ends = [moved(it[1:], "-+"[(it[0] == "+") == is_ascending]) if it else "a.t" for it in frame]
+            between = " AND ".join(ends if is_ascending else ends[::-1])
+            joined = f"SELECT id, (SELECT SUM(id) FROM e WHERE t BETWEEN {between}) FROM e a ORDER BY id"
+            assert ours == cluster.duckdb.execute(joined).fetchall(), window
+
+
+def test_instants_that_have_become_texts_keep_their_local_parts(cluster):
+    with connect(cluster, "America/New_York") as db:
+        parts = "SELECT hour(x), strftime(x, '%d %H') FROM (SELECT t AS x FROM e UNION ALL SELECT {}) u ORDER BY 2".format
+        assert db.execute(parts("'2026-01-01'")).fetchall() == db.execute(parts("TIMESTAMPTZ '2026-01-01'")).fetchall()
 
 
 def test_a_change_stores_and_deletes_by_that_zone(cluster):

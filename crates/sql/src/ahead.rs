@@ -9,6 +9,7 @@ use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection, Sort
 use itertools::Itertools;
 
 use super::filters::outer_columns;
+use super::marks::needs_a_mark;
 use super::once;
 use super::totals::is_correlated_value;
 use crate::dialect::Kernel;
@@ -240,10 +241,19 @@ impl Ahead {
         Ok(expr)
     }
 
-    /// For a step in which no correlated subquery can be a value.
+    /// For a step in which no subquery that becomes a join can be a value.
     fn take_all(&mut self, mut expr: Expr) -> Result<Expr> {
         each(&mut expr, &mut |part| {
             match part {
+                // What is taken has no step ahead of its own.
+                _ if needs_a_mark(part) => {
+                    each_copied(part, &mut |_| {
+                        not_impl_err!(
+                            "here a random value or a correlated subquery cannot be sought; select it in a subquery first"
+                        )
+                    })?;
+                    self.take_key(part)
+                }
                 Expr::AggregateFunction(it) => {
                     self.take_summed(it.func.name(), &mut it.params.args, &mut it.params.filter)?
                 }

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::marks::needs_a_mark;
 use super::once;
 use super::scopes::was_unnamed;
 use super::totals::{Total, is_correlated_value};
@@ -136,11 +137,35 @@ fn admitted(mut expr: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::yes(if negated { !answer } else { answer }))
 }
 
+pub const REFUSAL: &str = "this correlated subquery is not supported; join to it, or match its rows by equalities and \
+                           compare its value, as in (SELECT COUNT(*) .. WHERE k = o.k) > 5";
+
 pub fn refuse<T>() -> Result<T> {
-    not_impl_err!(
-        "this correlated subquery is not supported; join to it, or match its rows by equalities and compare its \
-         value, as in (SELECT COUNT(*) .. WHERE k = o.k) > 5"
-    )
+    not_impl_err!("{REFUSAL}")
+}
+
+/// Of a plan as it was `written`, and as the optimiser has left it. DataFusion would fail on what has not become a join, in words of its own.
+pub fn require_joined(written: &LogicalPlan, optimized: &LogicalPlan) -> Result<()> {
+    let was_correlated = once::has(written, LogicalPlan::contains_outer_reference);
+    let check = |step: &LogicalPlan, part: &Expr| match part {
+        _ if needs_a_mark(part) && matches!(step, LogicalPlan::Join(_)) => not_impl_err!(
+            "EXISTS or IN (SELECT ..) in the ON of this join is not supported; select it as a column of one side first"
+        ),
+        _ if needs_a_mark(part) || is_correlated_value(part) => refuse(),
+        Expr::OuterReferenceColumn(..) => refuse(),
+        // It belongs to a query further out.
+        Expr::Column(column)
+            if was_correlated
+                && matches!(step, LogicalPlan::Join(_) | LogicalPlan::Filter(_))
+                && !step.inputs().iter().any(|rows| rows.schema().has_column(column)) =>
+        {
+            refuse()
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    optimized
+        .apply_with_subqueries(|step| step.apply_expressions(|expr| expr.apply(|part| check(step, part))))?;
+    Ok(())
 }
 
 fn has_a_row(total: &Subquery) -> Result<Expr> {
@@ -297,7 +322,7 @@ fn keys_of(predicate: &Expr) -> Vec<Expr> {
 
 fn is_of_outer_row(condition: &Expr) -> bool {
     let varies = |part: &Expr| {
-        let is_subquery = matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
+        let is_subquery = needs_a_mark(part)
             || matches!(part, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty());
         Ok(is_subquery || part.is_volatile_node() || part.try_as_col().is_some())
     };

@@ -5,6 +5,20 @@ use datafusion::common::{Column, SchemaError};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 
+/// How DataFusion begins to refuse some sound SQL, and what to say instead.
+const REWORDED: [(&str, &str); 4] = [
+    ("Correlated scalar subquery can only be used in", crate::correlated::REFUSAL),
+    (
+        "Correlated scalar subquery must be aggregated",
+        "a correlated subquery that is a value must aggregate; select MIN(..) or ANY_VALUE(..) in it, or write a LEFT JOIN",
+    ),
+    (
+        "Too many columns!",
+        "this subquery may select only one column; to match several, write EXISTS or NOT EXISTS",
+    ),
+    ("Could not plan array literal", "lists are not supported; write IN (..) or VALUES"),
+];
+
 pub fn of_parser(error: &ParserError, sql: &str) -> Error {
     let message = match error {
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => message,
@@ -39,6 +53,11 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
                 "{column} must appear in the GROUP BY, or be inside an aggregate such as MIN or ANY_VALUE"
             ),
         ),
+        DataFusionError::Plan(what) | DataFusionError::NotImplemented(what)
+            if let Some((_, ours)) = REWORDED.iter().find(|(theirs, _)| what.starts_with(theirs)) =>
+        {
+            Error::user("unsupported", ours)
+        }
         DataFusionError::Plan(what) => Error::user("bad_sql", what),
         _ => Error::from(error),
     };

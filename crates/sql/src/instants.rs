@@ -189,7 +189,9 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
             value => kind(value),
         },
         Expr::ScalarFunction(call) if SOURCES.contains(&call.name()) => TimeKind::Instant,
-        Expr::ScalarFunction(call) if ["time_in_zone", "to_local_time"].contains(&call.name()) => {
+        Expr::ScalarFunction(call)
+            if ["time_in_zone", "to_local_time", "nullif_in_zone"].contains(&call.name()) =>
+        {
             TimeKind::Local
         }
         Expr::Case(case) => greatest(

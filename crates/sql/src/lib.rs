@@ -29,6 +29,7 @@ pub mod library;
 mod limits;
 mod literals;
 mod lookalikes;
+mod marks;
 mod meaning;
 mod names;
 pub mod null_keys;

@@ -95,6 +95,7 @@ fn as_count(expr: &mut Expr) {
     if !matches!(expr, Expr::Value(_))
         && let Some(Value::Number(digits, _) | Value::SingleQuotedString(digits)) = constant(expr, is_integer)
         && let Ok(count) = digits.trim().parse::<i64>()
+        && (i32::try_from(count).is_ok() || constant(expr, |to| matches!(to, DataType::BigInt(_))).is_some())
     {
         *expr = Expr::value(Value::Number(count.to_string(), false));
     }

@@ -15,7 +15,8 @@ use itertools::Itertools;
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
-    clauses, errors, grouping, lookalikes, recursion, scopes, shorthand, times, unions, unsupported, using,
+    clauses, errors, grouping, lookalikes, marks, recursion, scopes, shorthand, times, unions, unsupported,
+    using,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::literals;
@@ -401,6 +402,7 @@ impl VisitorMut for Prepare {
                     using::qualify_merged(select, order.as_deref_mut());
                     flow(using::require_plain_merged(select, order.as_deref()))?;
                     flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;
+                    marks::tell_apart(select, order.as_deref_mut());
                     flow(lookalikes::tell_apart(select, order.as_deref()))?;
                     scopes::aggregate_no_aliases(select, order);
                 }

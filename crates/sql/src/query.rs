@@ -76,6 +76,7 @@ impl<'a> Typed<'a> {
     /// Applies the rewrites that must come after the optimiser.
     pub fn runnable(&self, optimized: LogicalPlan) -> Result<LogicalPlan> {
         order::require_kept(&self.logical, &optimized)?;
+        correlated::require_joined(&self.logical, &optimized)?;
         dialect::keep_signs_of_keys(optimized)
             .and_then(duplicates::drop_in_subqueries)
             .and_then(dialect::mend_floats_in)

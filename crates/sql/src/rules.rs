@@ -35,7 +35,7 @@ use super::dialect::collect::counts_distinct_bytes;
 use super::null_keys::NullKeys;
 use super::sieves::Moved;
 use super::stars::Stars;
-use super::{bulk, correlated, filters, largest_table, sieves, simplify, totals, unknowns, using};
+use super::{bulk, correlated, filters, largest_table, marks, sieves, simplify, totals, unknowns, using};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 /// Again, since a condition may only now have become an equality.
@@ -69,6 +69,7 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(Rule("join_values", Some(ApplyOrder::TopDown), totals::join)),
+        Arc::new(Rule("join_marks", Some(ApplyOrder::TopDown), marks::join)),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),

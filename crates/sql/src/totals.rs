@@ -25,6 +25,7 @@ use itertools::Itertools;
 
 use crate::correlated::refuse;
 use crate::dialect::Kernel;
+use crate::marks::needs_a_mark;
 
 /// A plan that only filters the one row of an aggregate, and computes from it.
 pub struct Total<'a> {
@@ -80,10 +81,7 @@ impl<'a> Total<'a> {
 
     /// Whether the outer query can compute it from the aggregates.
     pub fn can_be_lifted(&self) -> bool {
-        let needs_a_join = |part: &Expr| {
-            Ok(is_correlated_value(part)
-                || matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)))
-        };
+        let needs_a_join = |part: &Expr| Ok(is_correlated_value(part) || needs_a_mark(part));
         self.conditions.iter().chain(&self.columns).all(|it| matches!(it.exists(needs_a_join), Ok(false)))
     }
 

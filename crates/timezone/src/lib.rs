@@ -65,6 +65,19 @@ impl Zone {
         next.is_some_and(|change| change.timestamp().as_second() - from.as_second() <= 2 * NEAR)
     }
 
+    /// For how many microseconds from this time on, be it an instant or a local time, it is converted by the same offset. At least 1.
+    pub fn steady_for(&self, time: i64) -> i64 {
+        const FARTHEST: i64 = 26 * 3_600;
+        let from = with_same_rules(time.div_euclid(MICROS_A_SECOND) - FARTHEST);
+        let (now, mut before) = (from.as_second() + FARTHEST, self.0.to_offset(from));
+        let edges = self.0.following(from).take(2).flat_map(|change| {
+            let offsets = [Offset::UTC, std::mem::replace(&mut before, change.offset()), change.offset()];
+            offsets.map(|offset| change.timestamp().as_second() + i64::from(offset.seconds()))
+        });
+        let next = edges.filter(|edge| *edge > now).min();
+        next.map_or(i64::MAX, |edge| (edge - now) * MICROS_A_SECOND - time.rem_euclid(MICROS_A_SECOND))
+    }
+
     /// Its offset at an instant, as SQL writes it: `+09`, `-03:30`.
     pub fn offset_text(&self, instant: i64) -> String {
         self.offset(instant).to_string()

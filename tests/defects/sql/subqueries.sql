@@ -45,3 +45,40 @@ SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM (SELECT amount FROM payments
 SELECT range % 3 AS kind, CASE WHEN range % 3 = 0 THEN range::VARCHAR ELSE 'n/a' END AS code FROM range(30);
 --: same with and without estimates
 SELECT COUNT(*) FROM (SELECT code FROM tags GROUP BY code HAVING MAX(kind) = 0) WHERE code::INTEGER > 10;
+
+--: case exists_and_in_are_values
+--: load a
+SELECT range AS id, (range % 5)::INT AS k, NULLIF(range % 7, 3)::INT AS x, range % 2 AS mark FROM range(40);
+--: load b
+SELECT range AS id, (range % 4)::INT AS k, NULLIF(range % 6, 2)::INT AS y FROM range(30);
+--: same with and without estimates
+SELECT COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a;
+SELECT COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)), COUNT(*) FILTER (WHERE id IN (SELECT id FROM b)) FROM a;
+SELECT k, AVG(id) FILTER (WHERE x NOT IN (SELECT y FROM b WHERE b.k = a.k)), COUNT(*) FROM a GROUP BY k;
+SELECT SUM(CASE WHEN EXISTS (SELECT 1 FROM b WHERE y = x) THEN id END), SUM(CASE WHEN EXISTS (SELECT 1 FROM b WHERE y > x) THEN id END) FROM a;
+SELECT k, COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a GROUP BY k HAVING COUNT(*) FILTER (WHERE id IN (SELECT k FROM b)) > 0;
+SELECT x IN (SELECT y FROM b), x IN (SELECT k FROM b), COUNT(*) FROM a GROUP BY 1, 2;
+SELECT x IN (SELECT y FROM b) AS is_in, SUM(id) FROM a GROUP BY x IN (SELECT y FROM b);
+SELECT x IN (SELECT k FROM b) AS is_in, SUM(id) FROM a GROUP BY ROLLUP (is_in);
+SELECT k, SUM(x) IN (SELECT id FROM b WHERE id < 21), EXISTS (SELECT 1 FROM b WHERE b.k = a.k) FROM a GROUP BY k;
+SELECT COUNT(*) FROM (SELECT id, x IN (SELECT y FROM b) AS is_in FROM a) q;
+SELECT SUM(id) FROM (SELECT id, x IN (SELECT k FROM b) AS is_in FROM a) q WHERE NOT is_in;
+SELECT SUM(id) FROM (SELECT id, EXISTS (SELECT 1 FROM b WHERE y = x) AS has FROM a) q WHERE has;
+SELECT COUNT(has), COUNT(*) FROM b LEFT JOIN (SELECT id, EXISTS (SELECT 1 FROM b WHERE y = x) AS has FROM a) q ON q.id = 2 * b.id;
+--: same
+SELECT id, x IN (SELECT y FROM b), x NOT IN (SELECT k FROM b), x IN (SELECT y FROM b WHERE false), 2 IN (SELECT y FROM b) FROM a;
+SELECT *, NOT EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND y < x), EXISTS (SELECT 1 FROM b) FROM a;
+SELECT id, x > ALL (SELECT k FROM b), x < ANY (SELECT y FROM b), x = ANY (SELECT y FROM b WHERE b.k = a.k) FROM a;
+SELECT id, x IN (SELECT AVG(y) FROM b WHERE b.k = a.k AND y = a.x GROUP BY b.k) FROM a;
+SELECT id, x IN (SELECT COUNT(*) FROM b WHERE b.k = a.k), (SELECT MAX(y) FROM b WHERE b.k = a.k) IN (SELECT k + 1 FROM b) FROM a;
+SELECT id, COUNT(*) OVER (PARTITION BY x IN (SELECT y FROM b)), COUNT(*) OVER (PARTITION BY x IN (SELECT k FROM b)) FROM a;
+SELECT id, (SELECT COUNT(*) FILTER (WHERE y IN (SELECT k FROM a)) FROM b WHERE b.k = a.k) FROM a;
+SELECT id, COALESCE(x IN (SELECT y FROM b), false), (SELECT COUNT(*) FILTER (WHERE y IN (SELECT k FROM a)) FROM b) FROM a;
+SELECT EXISTS (SELECT 1 FROM a WHERE id = 7), EXISTS (SELECT 1 FROM a WHERE id = 77), 1 IN (SELECT k FROM a);
+--: same in order
+SELECT id, x IN (SELECT k FROM b) FROM a ORDER BY x IN (SELECT y FROM b), id;
+SELECT id FROM a ORDER BY EXISTS (SELECT 1 FROM b WHERE y = x), id;
+SELECT k, COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a GROUP BY k ORDER BY k IN (SELECT k FROM b), k;
+--: same or refused
+SELECT id, (k, x) IN (SELECT k, y FROM b) FROM a;
+SELECT k, COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a GROUP BY k ORDER BY COUNT(*) FILTER (WHERE id IN (SELECT k FROM b)), k LIMIT 1;

@@ -271,3 +271,15 @@ SELECT SUM(asinh(r)) FROM t;
 SELECT repeat('a', range) AS s, 3 - range::INT AS n FROM range(7);
 --: same with and without estimates
 SELECT rpad(s, n, '*'), lpad(s, n, '*'), lpad(s, -1, '*'), rpad('a', -2, '*') FROM t;
+
+--: case the_extremes_of_intervals_go_by_their_length
+--: load t
+SELECT NULLIF(range, 4)::INT AS n FROM range(60);
+--: same
+SELECT n % 3, EXTRACT(hour FROM MAX(s)), EXTRACT(month FROM MAX(s)), EXTRACT(epoch FROM MIN(s)), EXTRACT(epoch FROM MIN(s) FILTER (WHERE n > 57))
+FROM (SELECT n, CASE WHEN n < 3 THEN INTERVAL 1 MONTH * n ELSE INTERVAL 20 HOUR * n END AS s FROM t) q GROUP BY 1;
+SELECT EXTRACT(hour FROM MAX(INTERVAL 20 HOUR * n)), EXTRACT(hour FROM MIN(INTERVAL 20 HOUR * n - INTERVAL 2 DAY)), COUNT(DISTINCT n) FROM t;
+SELECT EXTRACT(hour FROM MAX(INTERVAL 20 HOUR * n)) FROM t WHERE n < 0;
+SELECT EXTRACT(hour FROM MAX(INTERVAL 30 HOUR)) FROM t;
+--: refused
+SELECT TIMESTAMP '2026-01-01' + INTERVAL (CAST('3000000000' AS INT)) SECOND;

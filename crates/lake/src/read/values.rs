@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
 use ballpark_error::Error;
-use ballpark_sql::dialect::outgrows_float;
+use ballpark_sql::dialect::{AMOUNT_PLACES, outgrows_float};
 use ballpark_sql::type_name;
 
 use super::notation::{Amount, PERCENT, WrittenDate, formula_text};
@@ -18,8 +18,6 @@ use crate::survey::{Kind, is_number_or_date};
 
 /// A double tells apart all numbers of so many digits.
 const DOUBLE_DIGITS: usize = 15;
-/// No amount has more places than this. A number that does was printed from a double.
-const AMOUNT_PLACES: usize = 6;
 /// A whole number with up to so many places before its exponent is taken to be round, and not rounded.
 const ROUND_PLACES: usize = 3;
 
@@ -132,7 +130,7 @@ pub fn parse_some_plain<'a>(
         }
         DataType::Float32 => reader.read::<Float32Type>(values, |value| {
             let number = Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value));
-            let is_changed = |it| is_code(value) || outgrows_float(value, it) || loses_places(value, it);
+            let is_changed = |it| is_code(value) || outgrows_float(value, it);
             number.filter(|&number| may_round || !is_changed(number))
         }),
         DataType::Float64 => reader.read::<Float64Type>(values, |value| {
@@ -313,18 +311,6 @@ pub fn outgrows_double(number: &str) -> bool {
             && written == digits(&format!("{:.places$}", nearest()))
     };
     !(written.len() <= DOUBLE_DIGITS || written == shortest() || is_printed())
-}
-
-/// Whether an amount would not read back as it is written, as 1234567.89 would not. A number with more places was a float all along.
-fn loses_places(number: &str, nearest: f32) -> bool {
-    if number.len() <= f32::DIGITS as usize + 1 || number.contains(['e', 'E']) {
-        return false;
-    }
-    let places = number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len());
-    let is_it = |text: String| text.parse::<f64>() == number.parse();
-    (1..=AMOUNT_PLACES).contains(&places)
-        && !is_it(nearest.to_string())
-        && !is_it(format!("{nearest:.places$}"))
 }
 
 /// One that is too large is refused, where it would become infinite.

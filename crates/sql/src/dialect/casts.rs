@@ -18,7 +18,7 @@ use itertools::Itertools;
 use super::adapt::Adapter;
 use super::coercion::{Context, require_compatible, take_fields};
 use super::refusals::text_of;
-use super::spelling::{has_offset, has_zone, lacks_seconds};
+use super::spelling::{has_offset, has_zone, with_seconds};
 use super::{Kernel, Spelling, TIME, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
 use crate::Reference;
@@ -52,7 +52,7 @@ impl Adapter {
             DataType::Date32 | DataType::Timestamp(..) if text_of(value) == Some("epoch") => {
                 *value = lit("1970-01-01")
             }
-            DataType::Date32 | DataType::Timestamp(..) if text_of(value).is_some_and(lacks_seconds) => {
+            DataType::Date32 | DataType::Timestamp(..) if text_of(value).and_then(with_seconds).is_some() => {
                 respell(value, Spelling::ForTime)
             }
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),

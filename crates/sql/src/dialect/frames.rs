@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use ballpark_timezone::Zone;
 use chrono::{Months, NaiveDate};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -14,15 +15,15 @@ use datafusion::logical_expr::{
     Case, Expr, LogicalPlan, Projection, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
     WindowFunctionDefinition, cast, ident, lit, when,
 };
-use itertools::{Itertools, iproduct, izip};
+use itertools::{Itertools, iproduct};
 
-use super::type_of;
+use super::refusals::text_of;
+use super::{DAY, InZone, type_of, zones};
 
 /// More would leave the calendar.
 const MOST_MONTHS: u32 = 12 * 250_000;
 /// No row has one so many rows before it.
 const BEYOND_ALL_ROWS: u64 = 1 << 48;
-const NANOSECONDS_IN_A_DAY: i128 = 86_400_000_000_000;
 
 pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|step| {
@@ -32,7 +33,8 @@ pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
             _ => None,
         });
         let written = written.collect_vec();
-        let is_mended = |it| ends_early(it) || is_xor(it) || months_of(it, window.input.schema()).is_some();
+        let is_mended =
+            |it| ends_early(it) || is_xor(it) || zone_of(it).is_some() || varies(it, window.input.schema());
         if written.len() != window.window_expr.len() || !written.iter().any(is_mended) {
             return Ok(Transformed::no(step));
         }
@@ -52,16 +54,27 @@ pub fn mend_frames(plan: LogicalPlan) -> Result<LogicalPlan> {
 struct Calls(Vec<Expr>);
 
 impl Calls {
-    /// DataFusion moves a frame only forward. But a month before 06:00 on 31 May is earlier than a month before 18:00 on the 30th.
-    /// So there is a call for each number of days that the months can come to, and each row takes its own.
-    fn value_of(&mut self, call: WindowFunction, rows: &DFSchema) -> Result<Expr> {
-        let Some(months) = months_of(&call, rows) else { return self.of_no_rows_too(call, rows) };
+    /// DataFusion moves a frame only forward. But a month before 06:00 on 31 May is earlier than a month before 18:00 on the 30th, and
+    /// the like holds of a day where clocks go back. So there is a call for each length that the months and days can come to, and each row takes its own.
+    fn value_of(&mut self, mut call: WindowFunction, rows: &DFSchema) -> Result<Expr> {
+        let zone = take_zone(&mut call);
+        let spans = calendar_spans(&call);
+        let lengths = match &zone {
+            Some(zone) => zones::lengths_in(&Zone::named(zone)?, spans)?,
+            None if varies(&call, rows) => lengths_in(spans),
+            None => return self.of_no_rows_too(call, rows),
+        };
         let key = &call.params.order_by[0].expr;
-        let moved = |months, days| key.clone() + lit(ScalarValue::new_interval_mdn(months, days, 0));
+        let moved = |span| {
+            let span = lit(ScalarValue::IntervalMonthDayNano(Some(span)));
+            match &zone {
+                Some(zone) => InZone::Sum.of(vec![key.clone(), span], zone),
+                None => key.clone() + span,
+            }
+        };
         let mut branches: Vec<(Box<Expr>, Box<Expr>)> = Vec::new();
-        let frame = &call.params.window_frame;
         let (empty, sound): (Vec<_>, Vec<_>) =
-            days_in(months).into_iter().partition(|days| is_inverted(frame, *days));
+            lengths.into_iter().partition(|lengths| is_inverted(&call, *lengths));
         if sound.is_empty() {
             // A row with no key has its peers in any RANGE.
             let (peers, mut of_peers) = (WindowFrameBound::CurrentRow, call.clone());
@@ -72,22 +85,23 @@ impl Calls {
             return when(key.clone().is_null(), self.of_no_rows_too(of_peers, rows)?)
                 .otherwise(self.of_no_rows_too(of_none, rows)?);
         }
-        for days in empty.into_iter().chain(sound) {
-            let (mut by_days, mut tests) = (call.clone(), Vec::new());
-            let WindowFrame { start_bound, end_bound, .. } = &mut by_days.params.window_frame;
-            for (bound, months, days) in izip!([start_bound, end_bound], months, days) {
-                if let Some(span) = span_of(bound).filter(|_| months != 0)
-                    && let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
-                {
-                    let days_alone = span.days.saturating_add(days.abs() * span.months.signum());
-                    *offset = ScalarValue::new_interval_mdn(0, days_alone, span.nanoseconds);
-                    tests.push(moved(months, 0).eq(moved(0, days)));
+        for lengths in empty.into_iter().chain(sound) {
+            let tests =
+                spans.into_iter().zip(lengths).filter(|(span, _)| *span != IntervalMonthDayNano::ZERO);
+            let tests = tests.map(|(span, length)| moved(span).eq(key.clone() + lit(fixed(length))));
+            let mut of_length = call.clone();
+            let WindowFrame { start_bound, end_bound, .. } = &mut of_length.params.window_frame;
+            for (bound, place) in [start_bound, end_bound].into_iter().zip(places(&call, lengths)) {
+                match (bound, place) {
+                    (WindowFrameBound::Preceding(offset), Some(place)) => *offset = fixed(-place),
+                    (WindowFrameBound::Following(offset), Some(place)) => *offset = fixed(place),
+                    _ => {}
                 }
             }
-            if is_inverted(frame, days) {
-                by_days.params.window_frame = nowhere();
+            if is_inverted(&call, lengths) {
+                of_length.params.window_frame = nowhere();
             }
-            let value = self.of_no_rows_too(by_days, rows)?;
+            let value = self.of_no_rows_too(of_length, rows)?;
             branches.push((conjunction(tests).unwrap_or(lit(true)).into(), value.into()));
         }
         // For a row with no key, any will do that is not empty.
@@ -146,42 +160,80 @@ fn is_unmoved(call: &WindowFunction, rows: &DFSchema) -> Expr {
     }
 }
 
-/// Of a RANGE over timestamps that counts months: how many are added to a row's key for its start, and for its end.
-/// Over dates, or with no months, only if its ends can cross.
-fn months_of(call: &WindowFunction, rows: &DFSchema) -> Option<[i32; 2]> {
-    let (frame, [Sort { expr: key, asc, .. }]) = (&call.params.window_frame, &call.params.order_by[..])
-    else {
-        return None;
+/// The key of a RANGE whose days and months are those of this zone. It has the same value.
+pub fn in_zone(key: Expr, zone: &str) -> Expr {
+    InZone::Sum.of(vec![key, lit(ScalarValue::new_interval_ym(0, 0))], zone)
+}
+
+/// The key and the zone that [`in_zone`] was given. No query can write an interval of that type.
+pub fn zone_of(call: &WindowFunction) -> Option<(&Expr, &str)> {
+    let Expr::ScalarFunction(sum) = &call.params.order_by.first()?.expr else { return None };
+    let [key, Expr::Literal(ScalarValue::IntervalYearMonth(_), _), zone] = &sum.args[..] else { return None };
+    Some((key, text_of(zone)?))
+}
+
+fn take_zone(call: &mut WindowFunction) -> Option<String> {
+    let (key, zone) = zone_of(call).map(|(key, zone)| (key.clone(), zone.into()))?;
+    call.params.order_by[0].expr = key;
+    Some(zone)
+}
+
+/// Whether it is a RANGE over timestamps that counts months. Over dates, or with no months, only if its ends can cross.
+fn varies(call: &WindowFunction, rows: &DFSchema) -> bool {
+    let (frame, [Sort { expr: key, .. }]) = (&call.params.window_frame, &call.params.order_by[..]) else {
+        return false;
     };
-    let months = [&frame.start_bound, &frame.end_bound].map(|bound| {
-        let months = span_of(bound).map_or(0, |span| span.months);
-        if matches!(bound, WindowFrameBound::Following(_)) == *asc { months } else { months.saturating_neg() }
-    });
-    let are_near = months.iter().all(|it| it.unsigned_abs() <= MOST_MONTHS);
-    if frame.units != WindowFrameUnits::Range || !are_near {
-        return None;
+    let spans = calendar_spans(call);
+    if frame.units != WindowFrameUnits::Range || spans.iter().any(|it| it.months.unsigned_abs() > MOST_MONTHS)
+    {
+        return false;
     }
     let has_spans = span_of(&frame.start_bound).is_some() && span_of(&frame.end_bound).is_some();
-    let can_cross = || has_spans && days_in(months).into_iter().any(|days| is_inverted(frame, days));
+    let can_cross = || has_spans && lengths_in(spans).into_iter().any(|lengths| is_inverted(call, lengths));
     match type_of(key, rows) {
-        DataType::Timestamp(..) => months != [0, 0] || can_cross(),
+        DataType::Timestamp(..) => spans.iter().any(|it| it.months != 0) || can_cross(),
         DataType::Date32 => can_cross(),
         _ => false,
     }
-    .then_some(months)
 }
 
-/// Whether it starts after it ends, if its months come to so many days. DataFusion would count fewer rows than none.
-fn is_inverted(frame: &WindowFrame, days: [i32; 2]) -> bool {
-    let place = |bound: &WindowFrameBound, days: i32| {
-        let span = span_of(bound)?;
-        let days = i128::from(span.days) + i128::from(days.abs() * span.months.signum());
-        let length = days * NANOSECONDS_IN_A_DAY + i128::from(span.nanoseconds);
-        Some(if matches!(bound, WindowFrameBound::Following(_)) { length } else { -length })
-    };
-    place(&frame.start_bound, days[0])
-        .zip(place(&frame.end_bound, days[1]))
-        .is_some_and(|(start, end)| start > end)
+/// 1 if later rows have greater keys, and otherwise -1.
+fn direction(call: &WindowFunction) -> i32 {
+    if call.params.order_by.iter().all(|key| key.asc) { 1 } else { -1 }
+}
+
+/// 1 if it lies among later rows, and otherwise -1.
+fn side(bound: &WindowFrameBound) -> i32 {
+    if matches!(bound, WindowFrameBound::Following(_)) { 1 } else { -1 }
+}
+
+/// The months and days that are added to a row's key for the start of its frame, and for its end.
+fn calendar_spans(call: &WindowFunction) -> [IntervalMonthDayNano; 2] {
+    let frame = &call.params.window_frame;
+    [&frame.start_bound, &frame.end_bound].map(|bound| {
+        let (span, sign) = (span_of(bound).unwrap_or_default(), side(bound) * direction(call));
+        IntervalMonthDayNano::new(span.months.saturating_mul(sign), span.days.saturating_mul(sign), 0)
+    })
+}
+
+/// How many microseconds after a row each end with an offset lies, if the [`calendar_spans`] come to these lengths.
+fn places(call: &WindowFunction, lengths: [i128; 2]) -> [Option<i128>; 2] {
+    let frame = &call.params.window_frame;
+    [(&frame.start_bound, lengths[0]), (&frame.end_bound, lengths[1])].map(|(bound, length)| {
+        let rest = span_of(bound)?.nanoseconds / 1000 * i64::from(side(bound));
+        Some(length * i128::from(direction(call)) + i128::from(rest))
+    })
+}
+
+/// Whether it then starts after it ends. DataFusion would count fewer rows than none.
+fn is_inverted(call: &WindowFunction, lengths: [i128; 2]) -> bool {
+    matches!(places(call, lengths), [Some(start), Some(end)] if start > end)
+}
+
+/// An interval of so many microseconds.
+fn fixed(length: i128) -> ScalarValue {
+    let (days, rest) = (length / i128::from(DAY), length % i128::from(DAY));
+    ScalarValue::new_interval_mdn(0, days.clamp(i32::MIN.into(), i32::MAX.into()) as i32, rest as i64 * 1000)
 }
 
 fn span_of(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
@@ -191,15 +243,16 @@ fn span_of(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
     parse_interval_month_day_nano(offset.try_as_str()??).ok()
 }
 
-/// All the days that so many months can move a date by. Only the last days of a month differ from its first.
-fn days_in(months: [i32; 2]) -> BTreeSet<[i32; 2]> {
+/// All the microseconds that two spans can move a time in no zone by. Only the last days of a month differ from its first.
+fn lengths_in(spans: [IntervalMonthDayNano; 2]) -> BTreeSet<[i128; 2]> {
     let dates = iproduct!(2000..2400, 1..=12, [1, 29, 30, 31]);
     let dates = dates.filter_map(|(year, month, day)| NaiveDate::from_ymd_opt(year, month, day));
-    let days = |date: NaiveDate, months: i32| {
-        let span = Months::new(months.unsigned_abs());
-        (if months < 0 { date - span } else { date + span } - date).num_days() as i32
+    let length = |date: NaiveDate, span: IntervalMonthDayNano| {
+        let months = Months::new(span.months.unsigned_abs());
+        let days = (if span.months < 0 { date - months } else { date + months } - date).num_days();
+        i128::from(days + i64::from(span.days)) * i128::from(DAY)
     };
-    dates.map(|date| months.map(|months| days(date, months))).collect()
+    dates.map(|date| spans.map(|span| length(date, span))).collect()
 }
 
 fn is_xor(call: &WindowFunction) -> bool {

@@ -16,6 +16,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast, lit};
 
 use super::adapt::Adapter;
+use super::frames::zone_of;
 use super::refusals::adds_to_key;
 use super::{DAY, Kernel, TIMESTAMP};
 use crate::Reference;
@@ -26,7 +27,7 @@ const MOST_DAYS: i64 = 95_000_000;
 /// These only choose among their arguments.
 const CHOOSERS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "struct"];
 /// These give an infinity back as it is.
-const KEEPERS: [&str; 3] = ["labelled", "time_in_zone", "instant_in_zone"];
+const KEEPERS: [&str; 4] = ["labelled", "time_in_zone", "instant_in_zone", "nullif_in_zone"];
 
 /// Of a plan whose casts are all written out.
 pub fn guard(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -123,8 +124,9 @@ fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
             vec![&mut call.params.args[0]]
         }
         Expr::WindowFunction(call) => {
+            // A key with a zone has been guarded as the argument that it is.
+            let adds = adds_to_key(&call.params.window_frame) && zone_of(call).is_none();
             let (interpolates, params) = (call.fun.name() == "quantile_cont", &mut call.params);
-            let adds = adds_to_key(&params.window_frame);
             let keys = params.order_by.iter_mut().map(|by| &mut by.expr).filter(|_| adds);
             keys.chain(params.args.first_mut().filter(|_| interpolates)).collect()
         }

@@ -18,6 +18,9 @@ use super::adapt::Adapter;
 use super::coercion::decimal;
 use super::{BARE_DECIMAL, BARE_PLACES, DAY, TIMESTAMP, digits};
 
+/// No amount has more places than this. A number that does was printed from a double.
+pub const AMOUNT_PLACES: usize = 6;
+
 /// A function that returns its argument, unless a cast to this type would change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lossless {
@@ -25,12 +28,14 @@ pub enum Lossless {
     Boolean,
     /// A DECIMAL that was declared with no precision, which in PostgreSQL rounds nothing.
     BareDecimal,
-    /// A FLOAT column, which may round a fraction and nothing else.
+    /// A FLOAT column, which may round a long fraction and nothing else.
     Float,
+    /// A DOUBLE column, which must keep a whole number.
+    Double,
 }
 
 impl Lossless {
-    pub const ALL: [Self; 4] = [Self::Date, Self::Boolean, Self::BareDecimal, Self::Float];
+    pub const ALL: [Self; 5] = [Self::Date, Self::Boolean, Self::BareDecimal, Self::Float, Self::Double];
 
     /// The guard that a conversion to this type needs, if any.
     pub fn to(target: &DataType) -> Option<Self> {
@@ -43,6 +48,7 @@ impl Lossless {
             Self::Boolean => DataType::Boolean,
             Self::BareDecimal => BARE_DECIMAL,
             Self::Float => DataType::Float32,
+            Self::Double => DataType::Float64,
         }
     }
 
@@ -66,12 +72,16 @@ impl Lossless {
                 .as_primitive::<TimestampMicrosecondType>()
                 .iter()
                 .position(|it| it.is_some_and(is_within_a_day))
-        } else if self == Self::Float {
-            // Only numbers that are very large or very small need to be judged by their digits.
-            let safe = f64::from(f32::MIN_POSITIVE)..f64::from(1 << f32::MANTISSA_DIGITS);
+        } else if self.target().is_floating() {
+            // Only the others need to be judged by their digits. Under 16, a FLOAT has six places.
+            let is_safe = |size: f64| match self {
+                Self::Float if size < 16.0 => size == 0.0 || size >= f32::MIN_POSITIVE.into(),
+                Self::Float => size < f64::from(1 << f32::MANTISSA_DIGITS) && f64::from(size as f32) == size,
+                _ => of.is_floating() || size < (1u64 << f64::MANTISSA_DIGITS) as f64,
+            };
             let numbers = cast(values, &DataType::Float64)?;
             numbers.as_primitive::<Float64Type>().iter().enumerate().position(|(row, number)| {
-                number.is_some_and(|it| it != 0.0 && !safe.contains(&it.abs()))
+                number.is_some_and(|it| !is_safe(it.abs()))
                     && array_value_to_string(values, row).is_ok_and(|text| self.changes(&text))
             })
         } else {
@@ -91,6 +101,9 @@ impl Lossless {
             Self::Float => {
                 text.trim().parse().is_ok_and(|it: f32| it.is_finite() && outgrows_float(text.trim(), it))
             }
+            Self::Double => {
+                text.trim().parse().is_ok_and(|it: f64| changes_whole(text.trim(), it) == Some(true))
+            }
             Self::BareDecimal => decimal(text)
                 .and_then(|number| digits(&number.data_type()))
                 .is_none_or(|(_, places)| places > BARE_PLACES as i32),
@@ -98,13 +111,18 @@ impl Lossless {
     }
 }
 
-/// Whoever chose a FLOAT expects a fraction to be rounded, but not the whole part to change, nor a number to vanish.
-pub fn outgrows_float(number: &str, nearest: f32) -> bool {
+/// `None` unless it is a whole number.
+fn changes_whole(number: &str, nearest: impl Copy + Into<f64> + ToString) -> Option<bool> {
     let is_zero = |fraction: &str| fraction.bytes().all(|digit| digit == b'0');
     let number =
         number.split_once('.').filter(|(_, fraction)| is_zero(fraction)).map_or(number, |(whole, _)| whole);
-    if let Ok(whole) = number.parse::<i128>() {
-        return whole != nearest as i128 && number != nearest.to_string();
+    Some(number.parse::<i128>().ok()? != nearest.into() as i128 && number != nearest.to_string())
+}
+
+/// Whoever chose a FLOAT expects a long fraction to be rounded, but not an amount or a whole part to change, nor a number to vanish.
+pub fn outgrows_float(number: &str, nearest: f32) -> bool {
+    if let Some(is_changed) = changes_whole(number, nearest) {
+        return is_changed;
     }
     let Ok(written) = number.parse::<f64>() else { return false };
     // A FLOAT that was printed with an exponent, such as 1e20, reads back the same to as many digits as it has.
@@ -115,7 +133,21 @@ pub fn outgrows_float(number: &str, nearest: f32) -> bool {
             format!("{nearest:.*e}", digits.clamp(1, f64::DIGITS as usize + 2) - 1).parse() == Ok(written)
         })
     };
-    (written - f64::from(nearest)).abs() > 0.5 && !is_printed() || nearest == 0.0 && written != 0.0
+    (written - f64::from(nearest)).abs() > 0.5 && !is_printed()
+        || nearest == 0.0 && written != 0.0
+        || loses_places(number, nearest)
+}
+
+/// Whether an amount would not read back as it is written, as 1234567.89 would not. A number with more places was a float all along.
+fn loses_places(number: &str, nearest: f32) -> bool {
+    if number.len() <= f32::DIGITS as usize + 1 || number.contains(['e', 'E']) {
+        return false;
+    }
+    let places = number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len());
+    let is_it = |text: String| text.parse::<f64>() == number.parse();
+    (1..=AMOUNT_PLACES).contains(&places)
+        && !is_it(nearest.to_string())
+        && !is_it(format!("{nearest:.places$}"))
 }
 
 impl Adapter {
@@ -141,6 +173,7 @@ impl ScalarUDFImpl for Lossless {
             Self::Boolean => "lossless_boolean",
             Self::BareDecimal => "lossless_decimal",
             Self::Float => "lossless_float",
+            Self::Double => "lossless_double",
         }
     }
 
@@ -163,6 +196,9 @@ impl ScalarUDFImpl for Lossless {
             Self::Boolean => "is neither 0 nor 1; write a condition, as in x <> 0",
             Self::Float => {
                 "would be another number as a FLOAT; declare the column DOUBLE, or round it with CAST(.. AS FLOAT)"
+            }
+            Self::Double => {
+                "would be another number as a DOUBLE; declare the column BIGINT or DECIMAL, or round it with CAST(.. AS DOUBLE)"
             }
             Self::BareDecimal => {
                 "does not fit a DECIMAL or NUMERIC with no precision, which has 18 digits and three places; \

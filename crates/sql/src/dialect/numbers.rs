@@ -415,7 +415,7 @@ impl Follower {
         let first = *of.first()?;
         Some(match (name, first) {
             _ if KEEP_THEIR_TYPE.contains(&name) && first != Untyped => first,
-            ("labelled" | "untyped", _) => first,
+            ("labelled" | "untyped" | "local_text_in_zone", _) => first,
             ("cast_to_type" | "try_cast_to_type", _) if of.get(1) == Some(&HUGEINT) => HUGEINT,
             ("text_for_uuid", _) => StoredAsText(LogicalType::Uuid),
             ("nvl2", _) => *of[1..].iter().find(|it| it.stored_as_text().is_some())?,

@@ -19,14 +19,14 @@ use datafusion::logical_expr::{
     Cast, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, Values, WindowFrameBound, cast,
     lit,
 };
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::adapt::Adapter;
 use super::casts::convert;
 use super::coercion::{operand_groups, take_fields};
 use super::refusals::{adds_to_key, text_of, worked_out};
 use super::zones::InZone;
-use super::{Kernel, Period, TIME, TIMESTAMP, TimeInZone, has_zone, label_of};
+use super::{Kernel, Period, TIME, TIMESTAMP, TimeInZone, frames, has_zone, label_of};
 use crate::instants::{self, AN_INSTANT, BOUNDARIES, IN_UTC, Scope, TimeKind, is_timestamp_label};
 use crate::{Barrier, dialect};
 
@@ -95,11 +95,18 @@ fn in_step(step: LogicalPlan, zone: Option<&str>, outer: &Scope) -> Result<Logic
 /// computed from an instant is known for one only by its type.
 fn with_instants_typed(mut step: LogicalPlan, outer: &Scope) -> Result<LogicalPlan> {
     if matches!(step, LogicalPlan::Union(_) | LogicalPlan::Values(_)) {
-        let fields =
-            step.schema().iter().zip(instants::of_plan(&step, outer)).map(|((table, field), kind)| {
-                let of = if kind.is_instant() { TIMESTAMP } else { field.data_type().clone() };
+        let first = step.inputs().first().map_or(step.schema(), |branch| branch.schema()).fields();
+        let fields = izip!(step.schema().iter(), first, instants::of_plan(&step, outer)).map(
+            |((table, field), first, kind)| {
+                let of = match first.data_type() {
+                    _ if kind.is_instant() => TIMESTAMP,
+                    // An instant beside a text has become one.
+                    text if text.is_string() => text.clone(),
+                    _ => field.data_type().clone(),
+                };
                 (table.cloned(), Arc::new(field.as_ref().clone().with_data_type(of)))
-            });
+            },
+        );
         let typed = DFSchema::new_with_metadata(fields.collect(), step.schema().metadata().clone())?;
         if let LogicalPlan::Union(Union { schema, .. }) | LogicalPlan::Values(Values { schema, .. }) =
             &mut step
@@ -253,6 +260,11 @@ impl<'a> Writer<'a> {
                 ("text_for_instant", [time], Some(_)) => self.to_instant(time),
                 ("date_part", [part, _], _)
                     if text_of(part).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) => {}
+                ("date_part", [_, text], Some(zone)) | ("to_char", [text, _], Some(zone))
+                    if self.types.type_of(text).is_string() =>
+                {
+                    *text = InZone::LocalText.of(vec![std::mem::take(text)], zone)
+                }
                 ("date_part", [_, time], _)
                 | (
                     "text_for_column" | "lossless_date" | "to_char" | "to_date" | "to_time" | "to_local_time",
@@ -260,6 +272,13 @@ impl<'a> Writer<'a> {
                     _,
                 ) => self.to_local(time),
                 ("concat" | "concat_ws", parts, _) => parts.iter_mut().for_each(|part| self.to_text(part)),
+                ("nullif", [value, other], Some(zone))
+                    if self.kind(value) == TimeKind::Local
+                        && is_time(&self.types.type_of(value))
+                        && self.is_instant(other) =>
+                {
+                    *expr = InZone::NullIf.of(std::mem::take(&mut call.args), zone)
+                }
                 ("nullif", [value, other], _) => self.to_kind(other, self.kind(value)),
                 ("date_bin", [_, times @ ..], _) => self.meet(times.iter_mut().collect()),
                 ("date_trunc", [unit, time], Some(zone)) if self.is_instant(time) => {
@@ -312,7 +331,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// A RANGE of days or months is measured by the zone's clocks.
+    /// A RANGE of days or months is measured by the zone's clocks. `frames` sees to that, once the types are settled.
     fn in_frame(&self, window: &mut WindowFunctionParams) {
         let has_days = |bound: &WindowFrameBound| match bound {
             WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
@@ -321,8 +340,12 @@ impl<'a> Writer<'a> {
             WindowFrameBound::CurrentRow => false,
         };
         let frame = &window.window_frame;
-        if adds_to_key(frame) && (has_days(&frame.start_bound) || has_days(&frame.end_bound)) {
-            window.order_by.iter_mut().for_each(|key| self.to_local(&mut key.expr));
+        if let (Some(zone), [key]) = (self.zone, &mut window.order_by[..])
+            && self.is_instant(&key.expr)
+            && adds_to_key(frame)
+            && (has_days(&frame.start_bound) || has_days(&frame.end_bound))
+        {
+            key.expr = frames::in_zone(std::mem::take(&mut key.expr), zone);
         }
     }
 

@@ -6,6 +6,7 @@ use std::cell::LazyCell;
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result, not_impl_err};
+use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan, Operator};
 use itertools::Itertools;
@@ -44,6 +45,17 @@ impl Adapter {
             }
             Expr::ScalarFunction(call) if ["greatest", "least", "nullif"].contains(&call.name()) => {
                 self.each(Kernel::InDays, &mut call.args)
+            }
+            // The first by its length keeps its own months, days and hours.
+            Expr::AggregateFunction(call)
+                if is_extreme(call.func.name())
+                    && let [span] = &call.params.args[..]
+                    && self.is_interval(span)
+                    && !span.is_volatile() =>
+            {
+                call.params.order_by =
+                    vec![Kernel::Length.of(vec![span.clone()]).sort(call.func.name() == "min", false)];
+                call.func = first_value_udaf();
             }
             Expr::AggregateFunction(call) => {
                 let compares = call.params.distinct || is_extreme(call.func.name());
@@ -141,8 +153,8 @@ fn takes_a_sum_apart(step: &LogicalPlan) -> bool {
     let takes_a_part = |part: &Expr| {
         Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "date_part"
             && matches!(&call.args[..], [unit, span]
-                if !text_of(unit).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) 
- && adapter.is_span(span) && may_be_a_sum(span, &step.inputs()))))
+                if !text_of(unit).is_some_and(|it| it.eq_ignore_ascii_case("epoch"))
+                    && adapter.is_span(span) && may_be_a_sum(span, &step.inputs()))))
     };
     let mut is_found = false;
     _ = step.apply_expressions(|expr| {

@@ -49,7 +49,7 @@ pub enum Spelling {
     ForNumber,
     /// An interval, unless Arrow would misread it.
     ForInterval,
-    /// A text that is to be bytes, unless it has an escape. PostgreSQL and DuckDB read those differently, and Arrow not at all.
+    /// A text that is to be bytes, unless it has escapes that PostgreSQL and DuckDB read differently. Arrow reads none.
     ForBytes,
     /// A truth value. Arrow reads more words as one than DuckDB does, so the others are put in quotes.
     ForBoolean,
@@ -115,8 +115,8 @@ impl Spelling {
             }
             Self::OfTime if text.contains('.') => text.trim_end_matches('0').replace('T', " ").into(),
             Self::OfTime => text.replace('T', " ").into(),
-            Self::ForTime | Self::ForInstant | Self::ForColumn if lacks_seconds(text) => {
-                format!("{text}:00").into()
+            Self::ForTime | Self::ForInstant | Self::ForColumn if let Some(whole) = with_seconds(text) => {
+                self.respell(&whole)?.into_owned().into()
             }
             Self::ForTime => without_offset(text)?.into(),
             Self::ForInstant => in_utc(text)?.into(),
@@ -134,7 +134,8 @@ impl Spelling {
                 return Err(unsupported(text, "a HUGEINT has 38 digits"));
             }
             Self::ForBytes if text.contains('\\') => {
-                return Err(unsupported(text, "write bytes with no backslash, or as decode('..', 'hex')"));
+                let advice = "write bytes with no backslash, or as decode('..', 'hex')";
+                unescaped(text).ok_or_else(|| unsupported(text, advice))?.into()
             }
             Self::ForLike if text.contains('\\') => {
                 let advice = r"after the pattern of this LIKE, write ESCAPE '\' if a backslash escapes, or else ESCAPE ''";
@@ -182,8 +183,7 @@ pub(super) fn read_time(text: &str) -> Result<(i64, bool)> {
     let text = text.trim();
     let whole: Cow<str> = match date_before_offset(text) {
         Some(date) => format!("{date} 00:00:00{}", text[date.len()..].trim_start()).into(),
-        None if lacks_seconds(text) => format!("{text}:00").into(),
-        None => text.into(),
+        None => with_seconds(text).map_or(text.into(), Cow::Owned),
     };
     let after_date = whole.get("2026-04-01T".len()..).unwrap_or_default();
     let says_zone = after_date.contains(|it: char| !it.is_ascii_digit() && !":.".contains(it));
@@ -195,6 +195,24 @@ fn escaped(byte: u8) -> String {
         b' '..=b'~' if !br#"\'""#.contains(&byte) => char::from(byte).into(),
         _ => format!("\\x{byte:02X}"),
     }
+}
+
+/// Reads DuckDB's escapes. `None` for the likes of `\x6162`, which is `ab` in PostgreSQL and `a62` there.
+fn unescaped(text: &str) -> Option<String> {
+    let is_hex = |digits: &str| digits.bytes().all(|it| it.is_ascii_hexdigit());
+    let has_pairs =
+        |it: &str| it.len() > 2 && it.split_ascii_whitespace().all(|it| it.len() % 2 == 0 && is_hex(it));
+    if text.strip_prefix("\\x").is_some_and(has_pairs) {
+        return None;
+    }
+    let mut parts = text.split('\\');
+    let mut bytes = Vec::from(parts.next()?);
+    for part in parts {
+        let (digits, rest) = part.strip_prefix('x')?.split_at_checked(2).filter(|(it, _)| is_hex(it))?;
+        bytes.push(u8::from_str_radix(digits, 16).ok()?);
+        bytes.extend(rest.bytes());
+    }
+    String::from_utf8(bytes).ok()
 }
 
 /// Floats as texts. Arrow writes every NaN alike.
@@ -220,10 +238,13 @@ pub fn has_zone(text: &str) -> bool {
     date_before_offset(text).is_none() && has_offset(text)
 }
 
-/// As in `2026-04-01 07:30`, which Arrow does not read.
-pub fn lacks_seconds(text: &str) -> bool {
-    let shape = || text.replace(|it: char| it.is_ascii_digit(), "9").replace('T', " ");
-    text.len() == 16 && shape() == "9999-99-99 99:99"
+/// Of a time such as `2026-04-01 07:30` or `2026-04-01 07:30+02`, which Arrow does not read.
+pub fn with_seconds(text: &str) -> Option<String> {
+    const SHAPE: &str = "9999-99-99 99:99";
+    let (time, zone) = text.split_at_checked(SHAPE.len())?;
+    let shape = || time.replace(|it: char| it.is_ascii_digit(), "9").replace('T', " ");
+    let ends_there = zone.is_empty() || zone.starts_with([' ', '+', '-', 'Z', 'z']);
+    (ends_there && shape() == SHAPE).then(|| format!("{time}:00{zone}"))
 }
 
 /// JDBC writes a date as `2026-04-01 +02`.

@@ -1,13 +1,15 @@
 //! Time zones in SQL. Their rules come from `ballpark_timezone`, and no zone's name may reach Arrow's older ones.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
-use arrow::compute::cast;
+use arrow::compute::kernels::cmp::eq;
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use ballpark_error::{Error, Result};
 use ballpark_timezone::Zone;
-use chrono::{DateTime, Months};
+use chrono::{DateTime, Datelike, Months};
 use datafusion::common::{ScalarValue, not_impl_err};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
@@ -92,10 +94,22 @@ pub enum InZone {
     StartOfHour,
     /// An instant as its local time and its offset.
     Text,
+    /// A text that names an instant, as one of its local time. Any other stays as it is.
+    LocalText,
+    /// NULLIF of a local time and an instant.
+    NullIf,
 }
 
 impl InZone {
-    pub const ALL: [Self; 5] = [Self::Instant, Self::Sum, Self::StartOfMinute, Self::StartOfHour, Self::Text];
+    pub const ALL: [Self; 7] = [
+        Self::LocalText,
+        Self::NullIf,
+        Self::Instant,
+        Self::Sum,
+        Self::StartOfMinute,
+        Self::StartOfHour,
+        Self::Text,
+    ];
 
     pub fn of(self, mut args: Vec<Expr>, zone: &str) -> Expr {
         args.push(lit(zone));
@@ -117,31 +131,45 @@ impl InZone {
     }
 
     fn compute(self, args: &[ArrayRef], zone: &Zone) -> Result<ArrayRef> {
-        if args[0].data_type().is_string() {
-            let read = |text| match read_time(text)? {
-                (instant, true) => Ok(instant),
-                (local, false) => instant_of(zone, local),
-            };
-            let texts = cast(&args[0], &DataType::Utf8View)?;
-            let instants = texts.as_string_view().iter().map(|text| text.map(read).transpose());
-            return Ok(Arc::new(instants.collect::<Result<TimestampMicrosecondArray>>()?));
-        }
-        let times = cast(&args[0], &TIMESTAMP)?;
-        let times = times.as_primitive::<TimestampMicrosecondType>();
+        let texts = || cast(&args[0], &DataType::Utf8View).map(|it| it.as_string_view().clone());
+        let times =
+            || cast(&args[0], &TIMESTAMP).map(|it| it.as_primitive::<TimestampMicrosecondType>().clone());
         let start = |period: Period, instant: i64| {
             instant.checked_sub(local_time(zone, instant)?.rem_euclid(period.length())).ok_or_else(outside)
         };
         let instants: TimestampMicrosecondArray = match self {
-            Self::Instant => times.try_unary(|time| instant_of(zone, time))?,
-            Self::StartOfMinute => times.try_unary(|instant| start(Period::Minute, instant))?,
-            Self::StartOfHour => times.try_unary(|instant| start(Period::Hour, instant))?,
+            Self::Instant if args[0].data_type().is_string() => {
+                let read = |text: &str| match read_time(text)? {
+                    (instant, true) => Ok(instant),
+                    (local, false) => instant_of(zone, local),
+                };
+                texts()?.iter().map(|text| text.map(read).transpose()).collect::<Result<_>>()?
+            }
+            Self::Instant => times()?.try_unary(|time| instant_of(zone, time))?,
+            Self::StartOfMinute => times()?.try_unary(|instant| start(Period::Minute, instant))?,
+            Self::StartOfHour => times()?.try_unary(|instant| start(Period::Hour, instant))?,
+            Self::NullIf => {
+                let are_equal = eq(&Self::Instant.compute(args, zone)?, &cast(&args[1], &TIMESTAMP)?)?;
+                return Ok(nullif(&args[0], &are_equal)?);
+            }
+            Self::LocalText => {
+                let local = |text: &str| match read_time(text) {
+                    Ok((instant, true)) => local_text(zone, instant),
+                    _ => Ok(text.into()),
+                };
+                let texts: Result<StringViewArray> =
+                    texts()?.iter().map(|it| it.map(local).transpose()).collect();
+                return Ok(Arc::new(texts?));
+            }
             Self::Sum => {
-                let spans = cast(&args[1], &INTERVAL)?;
+                let (times, spans) = (times()?, cast(&args[1], &INTERVAL)?);
                 let pairs = times.iter().zip(spans.as_primitive::<IntervalMonthDayNanoType>());
-                let sums = pairs.map(|(instant, span)| Some(sum(zone, instant?, span?).ok_or_else(outside)));
+                let sums =
+                    pairs.map(|(instant, span)| Some(sum(zone, instant?, span?, drop).ok_or_else(outside)));
                 sums.map(Option::transpose).collect::<Result<_>>()?
             }
             Self::Text => {
+                let times = times()?;
                 let texts = times.iter().map(|instant| instant.map(|it| text(zone, it)).transpose());
                 return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
             }
@@ -150,22 +178,69 @@ impl InZone {
     }
 }
 
-fn sum(zone: &Zone, mut instant: i64, span: IntervalMonthDayNano) -> Option<i64> {
+/// `pass` is shown each instant and local time that is converted on the way.
+fn sum(
+    zone: &Zone,
+    mut instant: i64,
+    span: IntervalMonthDayNano,
+    mut pass: impl FnMut([i64; 3]),
+) -> Option<i64> {
+    let mut by_clocks = |add: &dyn Fn(i64) -> Option<i64>| {
+        let local = zone.local_time(instant)?;
+        let moved = add(local)?;
+        pass([instant, local, moved]);
+        zone.instant_of(moved).map(|it| instant = it)
+    };
     if span.months != 0 {
-        let time = DateTime::from_timestamp_micros(zone.local_time(instant)?)?;
         let add = if span.months > 0 { DateTime::checked_add_months } else { DateTime::checked_sub_months };
-        instant = zone.instant_of(add(time, Months::new(span.months.unsigned_abs()))?.timestamp_micros())?;
+        let months = Months::new(span.months.unsigned_abs());
+        by_clocks(&|time| Some(add(DateTime::from_timestamp_micros(time)?, months)?.timestamp_micros()))?;
     }
     if span.days != 0 {
-        instant =
-            zone.instant_of(zone.local_time(instant)?.checked_add(DAY.checked_mul(span.days.into())?)?)?;
+        by_clocks(&|time| time.checked_add(DAY.checked_mul(span.days.into())?))?;
     }
     instant.checked_add(span.nanoseconds / 1000)
 }
 
+/// All the pairs of microseconds by which two spans can move one instant. They change only where a time on the way meets a change of the clocks, or
+/// one of the last days of a month, so this goes from one such place to the next. No clock was changed before 1840, and by 2120 the rules only repeat.
+pub fn lengths_in(zone: &Zone, spans: [IntervalMonthDayNano; 2]) -> Result<BTreeSet<[i128; 2]>> {
+    const YEAR: i64 = 366 * DAY;
+    const MOST_YEARS: i64 = 1_000;
+    let years = spans.map(|it| (i64::from(it.months) / 12).abs() + (i64::from(it.days) / 365).abs());
+    let years = years[0].max(years[1]);
+    if years > MOST_YEARS {
+        let message =
+            format!("outside UTC, a RANGE over instants may span {MOST_YEARS} years; write UNBOUNDED");
+        return Err(Error::user("unsupported", message));
+    }
+    let (mut instant, mut lengths) = (-(130 + years) * YEAR, BTreeSet::new());
+    while instant < (150 + years) * YEAR {
+        ballpark_memory::carry_on()?;
+        let mut step = YEAR;
+        if spans.iter().any(|it| it.months != 0) {
+            let local = local_time(zone, instant)?;
+            let day = DateTime::from_timestamp_micros(local).ok_or_else(outside)?.day();
+            step = i64::from(29 - day.min(28)) * DAY - local.rem_euclid(DAY);
+        }
+        let mut length = |span| {
+            let shorten =
+                |times: [i64; 3]| step = times.map(|it| zone.steady_for(it)).into_iter().fold(step, i64::min);
+            sum(zone, instant, span, shorten).map(|moved| i128::from(moved - instant)).ok_or_else(outside)
+        };
+        lengths.insert([length(spans[0])?, length(spans[1])?]);
+        instant += step;
+    }
+    Ok(lengths)
+}
+
 fn text(zone: &Zone, instant: i64) -> Result<String> {
+    Ok(local_text(zone, instant)? + &zone.offset_text(instant))
+}
+
+fn local_text(zone: &Zone, instant: i64) -> Result<String> {
     let time = DateTime::from_timestamp_micros(local_time(zone, instant)?).ok_or_else(outside)?;
-    Ok(Spelling::OfTime.respell(&time.naive_utc().to_string())?.into_owned() + &zone.offset_text(instant))
+    Ok(Spelling::OfTime.respell(&time.naive_utc().to_string())?.into_owned())
 }
 
 impl ScalarUDFImpl for InZone {
@@ -176,6 +251,8 @@ impl ScalarUDFImpl for InZone {
             Self::StartOfMinute => "minute_in_zone",
             Self::StartOfHour => "hour_in_zone",
             Self::Text => "text_in_zone",
+            Self::LocalText => "local_text_in_zone",
+            Self::NullIf => "nullif_in_zone",
         }
     }
 
@@ -185,11 +262,15 @@ impl ScalarUDFImpl for InZone {
     }
 
     fn is_strict(&self) -> bool {
-        true
+        *self != Self::NullIf
     }
 
-    fn return_type(&self, _: &[DataType]) -> Planned<DataType> {
-        Ok(if *self == Self::Text { DataType::Utf8View } else { TIMESTAMP })
+    fn return_type(&self, types: &[DataType]) -> Planned<DataType> {
+        Ok(match self {
+            Self::Text | Self::LocalText => DataType::Utf8View,
+            Self::NullIf => types[0].clone(),
+            _ => TIMESTAMP,
+        })
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Planned<ColumnarValue> {

@@ -244,6 +244,7 @@ fn guard_for(column: &Field) -> Option<ScalarUDF> {
         (_, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
         (None, DataType::Float32) => Some(Lossless::Float.into()),
+        (None, DataType::Float64) => Some(Lossless::Double.into()),
         (None, other) => Lossless::to(other).map(Into::into),
     }
 }
