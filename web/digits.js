@@ -31,6 +31,13 @@ export function plain(value) {
   return value.toLocaleString('en-US', { maximumSignificantDigits: Math.max(digits, place(value, 1) + 3) });
 }
 
+/** With the fewest digits that tell it from any other DOUBLE, or FLOAT. Two keys or stored values never look alike. */
+export function inFull(value, isFloat) {
+  const shorter = isFloat ? [6, 7, 8, 9].map((digits) => Number(value.toPrecision(digits))) : [];
+  const shown = shorter.find((it) => Math.fround(it) === Math.fround(value)) ?? value;
+  return isExtreme(shown) ? shown.toExponential() : shown.toLocaleString('en-US', { maximumSignificantDigits: 21 });
+}
+
 /** Pads numbers on the right, so that their decimal points line up. */
 export function aligned(texts) {
   const decimals = (text) => text.split('.')[1]?.length ?? 0;

@@ -1,6 +1,6 @@
 // The result as a table with error bars. Only the rows in view exist as elements, so its size costs nothing.
 
-import { aligned, count, estimate, isBounded, isEstimate, isNumeric, plain } from './digits.js';
+import { aligned, count, estimate, inFull, isBounded, isEstimate, isNumeric, plain } from './digits.js';
 import { byId, element, visible } from './dom.js';
 
 const ROW_HEIGHT = 28;
@@ -129,16 +129,18 @@ export class Grid {
   }
 }
 
-function texts(cell, column) {
+function texts(cell, column, isMeasure) {
   if (isEstimate(cell)) return estimate(cell);
   if (cell === null) return ['NULL', ''];
   const isDouble = typeof cell === 'number' && !/INT|DECIMAL/.test(column.type);
-  return [isDouble ? plain(cell) : visible(String(cell)), ''];
+  if (!isDouble) return [visible(String(cell)), ''];
+  const isFloat = column.type === 'FLOAT';
+  return [isMeasure && !isFloat ? plain(cell) : inFull(cell, isFloat), ''];
 }
 
 /** One column's heading, the cells in view, and the width that they need. */
 function layout(column, cells, isMeasure, widest) {
-  let written = cells.map((cell) => texts(cell, column));
+  let written = cells.map((cell) => texts(cell, column, isMeasure));
   if (isNumeric(column) && !cells.some(isEstimate))
     written = aligned(written.map(([text]) => text)).map((text) => [text, '']);
   const longest = (part) => Math.max(0, ...written.map((text) => text[part].length));

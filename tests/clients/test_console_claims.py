@@ -60,6 +60,12 @@ def test_digits_are_not_dropped_and_a_maximum_is_a_least_value(page):
     assert call(page, "plot", "valueAxis().values.bind(null, null)", [0.0001, 0.0002]) == ["0.0001", "0.0002"]
 
 
+def test_a_listed_float_has_its_own_digits(page):
+    run(page, "SELECT 0.1::FLOAT AS a, 123456789.123456::DOUBLE AS b, 0.1::DOUBLE AS c")
+    expect_state(page, "Exact")
+    expect(page.get_by_role("gridcell")).to_have_text(["0.1", "123,456,789.123456", "0.1"])
+
+
 def test_the_bounds_of_a_third_estimate_are_in_view(page):
     sums = ", ".join(f"SUM(amount / {by}) AS part_{by}" for by in (10, 20, 30))
     stop_early(page, f"SELECT region, {sums} FROM sales GROUP BY 1")

@@ -85,7 +85,9 @@ def test_a_variance_of_large_floats_that_differ_little_is_the_true_one(cluster):
     cluster.load("near", "SELECT range AS id, 1e15 + hash(range) % 64 / 8 AS x FROM range(20000)")
     truth = statistics.variance(x for (x,) in cluster.duckdb.execute("SELECT x FROM near").fetchall())
     assert cluster.sql("SELECT VAR_SAMP(x), COVAR_SAMP(x, x) FROM near") == [[pytest.approx(truth, rel=1e-9)] * 2]
-    theirs = [cluster.duckdb.execute(f"SELECT VAR_SAMP(x ORDER BY {key}) FROM near").fetchone()[0] for key in ["id", "x"]]
+    theirs = [
+        cluster.duckdb.execute(f"SELECT VAR_SAMP(x ORDER BY {key}) FROM near").fetchone()[0] for key in ["id", "x"]
+    ]
     assert theirs[0] != pytest.approx(theirs[1], rel=2e-9)
 
 

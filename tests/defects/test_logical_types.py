@@ -173,7 +173,17 @@ def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
     cluster.sql("INSERT INTO singles VALUES (1, 16777217, 0.5), (2, 1, NULL)")
     writes = ["UPDATE singles SET x = {}", "INSERT INTO singles (x) VALUES ({})", "INSERT INTO singles (x) SELECT {}"]
     for write in writes:
-        for value in ["16777217", "'16777217'", "1.6777217e7", "-16777217.25", "1e-60", "16777216.25", "1234567.89", "'1234567.89'", "1234567.89e0"]:
+        for value in [
+            "16777217",
+            "'16777217'",
+            "1.6777217e7",
+            "-16777217.25",
+            "1e-60",
+            "16777216.25",
+            "1234567.89",
+            "'1234567.89'",
+            "1234567.89e0",
+        ]:
             assert "CAST(.. AS FLOAT)" in refusal(cluster, write.format(value)), (write, value)
     assert "CAST(.. AS FLOAT)" in refusal(cluster, "UPDATE singles SET x = n")
     assert cluster.sql("SELECT x FROM singles ORDER BY id") == [[0.5], [None]]
@@ -186,7 +196,9 @@ def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
 
 def test_W08_insert_and_update_change_no_whole_number_in_a_double(cluster):
     cluster.sql("CREATE TABLE long_ids (n BIGINT, x DOUBLE)")
-    cluster.sql("INSERT INTO long_ids VALUES (9007199254740993, 0.12345678901234567890), (1, 1e300), (2, '2.5'), (3, 10000000000000000)")
+    cluster.sql(
+        "INSERT INTO long_ids VALUES (9007199254740993, 0.12345678901234567890), (1, 1e300), (2, '2.5'), (3, 10000000000000000)"
+    )
     writes = ["UPDATE long_ids SET x = {}", "INSERT INTO long_ids (x) SELECT {} FROM long_ids"]
     for write in writes:
         for value in ["n", "9007199254740993", "'9007199254740993'"]:

@@ -184,14 +184,17 @@ def test_the_history_calls_no_load_cancelled_that_took_effect(up):
     assert "may have taken effect" in error
 
 
-def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up):
+@pytest.mark.parametrize("streams", [[15000], [0, 15000]], ids=["once", "twice"])
+def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up, streams):
     cluster = up("--workers 1")
     cluster.load("t", "SELECT i AS id FROM range(100) t(i)")
     cluster.pause("worker-0")
     sql = "SELECT SUM(id % 7) FROM t"
-    for update in cluster.updates(sql):
-        if update["elapsed_ms"] > 15000:
-            break
+    update = {}
+    for milliseconds in streams:
+        updates = cluster.updates(sql, resume=update.get("resume"))
+        update = next(it for it in updates if it["elapsed_ms"] >= milliseconds)
+        updates.close()
     cluster.resume("worker-0")
     cluster.sql("ALTER USER admin SET statement_timeout = '12s'")
     try:

@@ -149,7 +149,9 @@ def test_FE04_a_frame_has_the_rows_between_its_bounds(cluster, zone):
 
 def test_instants_that_have_become_texts_keep_their_local_parts(cluster):
     with connect(cluster, "America/New_York") as db:
-        parts = "SELECT hour(x), strftime(x, '%d %H') FROM (SELECT t AS x FROM e UNION ALL SELECT {}) u ORDER BY 2".format
+        parts = (
+            "SELECT hour(x), strftime(x, '%d %H') FROM (SELECT t AS x FROM e UNION ALL SELECT {}) u ORDER BY 2".format
+        )
         assert db.execute(parts("'2026-01-01'")).fetchall() == db.execute(parts("TIMESTAMPTZ '2026-01-01'")).fetchall()
 
 

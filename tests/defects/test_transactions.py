@@ -149,6 +149,22 @@ def test_a_batch_whose_last_change_runs_out_of_time_changes_nothing(up):
     assert (numbers(cluster, "events"), numbers(cluster, "archive")) == ([1, 2], [])
 
 
+def test_a_commit_or_a_sync_that_waits_for_a_worker_runs_out_of_time_and_changes_nothing(up):
+    cluster = up("--workers 1")
+    cluster.sql("CREATE TABLE t (n BIGINT)")
+    with postgres(cluster) as db, postgres(cluster) as other:
+        db.execute("BEGIN; CREATE TABLE made AS SELECT 1 AS n; SET statement_timeout = 300")
+        batch = Batch(other)
+        batch.run("INSERT INTO t VALUES (1)")
+        batch.run("SET statement_timeout = 300")
+        cluster.pause("worker-0")
+        with pytest.raises(psycopg.errors.QueryCanceled, match="limit of 300ms"):
+            db.execute("COMMIT")
+        assert "limit of 300ms" in batch.end()
+        cluster.resume("worker-0")
+    assert (names(cluster), numbers(cluster, "t")) == ({"t"}, [])
+
+
 def test_a_last_change_that_is_answered_before_its_sync_is_made_only_then(cluster):
     cluster.sql("CREATE TABLE flushed AS SELECT 1 AS n UNION ALL SELECT 2")
     before, delete = cluster.sql("SHOW GRANTS"), "DELETE FROM flushed WHERE n % 2 = 1"

@@ -74,6 +74,7 @@ use self::statement::{Query, Reading};
 pub use self::unread::Unread;
 use self::update::Technique;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
+pub(crate) use self::write::unless_overdue;
 use crate::task::{Dispatcher, Memory};
 use crate::{Caller, Coordinator, access, projection};
 

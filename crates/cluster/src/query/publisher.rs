@@ -90,8 +90,11 @@ pub(super) struct Feed {
     updates: broadcast::Receiver<Update>,
     pub latest: Arc<Mutex<Update>>,
     pub began: Instant,
-    /// For noting its age in its token. A resumed query has none, since its client takes a new token for progress.
-    secret: Option<[u8; 32]>,
+    /// These are for noting its age in its token.
+    secret: [u8; 32],
+    age_at_start: Duration,
+    /// The token of rounds that are being replayed. Its client keeps showing their rows only while that stays the same.
+    replayed: Option<String>,
     cancellation: Cancellation,
     refocus: LatestRefocus,
     reach: LatestReach,
@@ -137,8 +140,11 @@ impl Publisher {
         let (refocus, cancellation) =
             (LatestRefocus::default(), request.cancellation.clone().unwrap_or_default());
         let reach = LatestReach::default();
+        let age_at_start = bookmark.age().saturating_sub(began.elapsed());
         let feed = Feed {
-            secret: request.resume.is_none().then_some(secret),
+            secret,
+            age_at_start,
+            replayed: request.resume.clone().filter(|_| !bookmark.route.is_empty()),
             updates: receiver,
             latest: latest.clone(),
             began,
@@ -147,8 +153,7 @@ impl Publisher {
             reach: reach.clone(),
             refocused: None,
         };
-        let (age_at_start, published, shows_estimates) =
-            (bookmark.age().saturating_sub(began.elapsed()), began, true);
+        let (published, shows_estimates) = (began, true);
         let mut publisher = Self {
             next,
             bookmark,
@@ -480,7 +485,9 @@ impl Feed {
                     last.answer = answer;
                     break;
                 }
-                if let Some(aged) = self.secret.and_then(|secret| Bookmark::aged(&last.resume, &secret, last.elapsed)) {
+                if self.replayed.as_ref() != Some(&last.resume)
+                    && let Some(aged) = Bookmark::aged(&last.resume, &self.secret, self.age_at_start, last.elapsed)
+                {
                     last.resume = aged;
                 }
                 yield Update { answer, ..last.clone() };

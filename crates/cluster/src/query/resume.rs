@@ -111,9 +111,10 @@ impl Bookmark {
         BASE64_URL_SAFE_NO_PAD.encode(token)
     }
 
-    /// The token of a query that has reached this age, if that is too long after its last round for the old one to tell.
-    pub fn aged(token: &str, secret: &[u8], age: Duration) -> Option<String> {
-        let noted_by = age.checked_sub(LONGEST_MOVE / 5)?;
+    /// The token of a query that has run here for so long, if that is too long after its last round for the old one to tell.
+    /// Never in a stream's first lines, since a client takes a new token for progress.
+    pub fn aged(token: &str, secret: &[u8], age_at_start: Duration, elapsed: Duration) -> Option<String> {
+        let (age, noted_by) = (age_at_start + elapsed, age_at_start + elapsed.checked_sub(LONGEST_MOVE / 5)?);
         let bookmark = Self::verify(token, secret).filter(|it| it.age_at_round < noted_by)?;
         Some(Self { age_at_round: age, ..bookmark }.seal(secret))
     }

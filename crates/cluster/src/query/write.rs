@@ -56,6 +56,24 @@ impl Coordinator {
     }
 }
 
+/// A commit is never cut short, so `timeout` always means that nothing changed.
+pub(crate) async fn unless_overdue<T>(
+    timeout: Option<Duration>,
+    age: Duration,
+    cancellation: &Cancellation,
+    change: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let overdue = async {
+        let error = overdue(timeout, age).await;
+        until(|| !cancellation.is_committing()).await;
+        error
+    };
+    tokio::select! {
+        outcome = change => outcome,
+        error = overdue => Err(error),
+    }
+}
+
 impl Run {
     /// Returns a few words on what was done. With a `draft`, the change goes into that.
     pub async fn write(
@@ -150,7 +168,7 @@ impl Run {
                         None => coordinator.correct(plan, besides).await,
                     }
                 };
-                let rows = self.unless_overdue(timeout, cancellation, correcting).await?;
+                let rows = unless_overdue(timeout, self.urgent.age(), cancellation, correcting).await?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {
@@ -184,7 +202,7 @@ impl Run {
                         until(&has_client).await;
                     }
                 };
-                let loaded = self.unless_overdue(timeout, cancellation, storing).await?;
+                let loaded = unless_overdue(timeout, self.urgent.age(), cancellation, storing).await?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
@@ -201,24 +219,6 @@ impl Run {
                 () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
             }
             until(&has_client).await;
-        }
-    }
-
-    /// A commit is never cut short, so `timeout` always means that nothing changed.
-    async fn unless_overdue(
-        &self,
-        timeout: Option<Duration>,
-        cancellation: &Cancellation,
-        change: impl Future<Output = Result<u64>>,
-    ) -> Result<u64> {
-        let overdue = async {
-            let error = overdue(timeout, self.urgent.age()).await;
-            until(|| !cancellation.is_committing()).await;
-            error
-        };
-        tokio::select! {
-            rows = change => rows,
-            error = overdue => Err(error),
         }
     }
 

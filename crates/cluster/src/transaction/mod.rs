@@ -12,8 +12,9 @@ mod draft;
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
-use ballpark_catalog::{Change, Refresh, Snapshot};
+use ballpark_catalog::{Change, Refresh, Setting, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Statement, Write};
 use itertools::Itertools;
@@ -22,6 +23,7 @@ pub use self::draft::Draft;
 pub(crate) use self::draft::{Added, Deferred};
 use crate::correct::Besides;
 use crate::load::Delivery;
+use crate::query::unless_overdue;
 use crate::{Caller, Cancellation, Coordinator};
 
 /// Each is lost only to a sweep that passes at that very moment.
@@ -123,8 +125,10 @@ impl Coordinator {
         if draft.is_empty() {
             return Ok(());
         }
-        self.change_unless_cut_off(Box::pin(self.offer_draft(draft, writer, cancellation)), cancellation)
-            .await?;
+        let timeout = writer.setting(&self.catalog.known().access, Setting::StatementTimeout);
+        let offering =
+            self.change_unless_cut_off(Box::pin(self.offer_draft(draft, writer, cancellation)), cancellation);
+        unless_overdue(timeout.map(Duration::from_secs_f64), Duration::ZERO, cancellation, offering).await?;
         draft.mark_committed();
         Ok(())
     }
