@@ -149,6 +149,44 @@ def test_FD01_a_sync_carries_on_from_a_load_with_the_same_filter(cluster, tmp_pa
     assert "in step" in cluster.run("sync", "t", tmp_path, "--where", "v > 0").stdout
 
 
+@pytest.mark.parametrize("wider", [[], ["--where", "id <> 3"]], ids=["none", "wider"])
+def test_FE06_a_sync_with_a_wider_filter_refuses_or_loads_the_rest(cluster, tmp_path, wider):
+    write(tmp_path / "a.csv", "id,v\n1,1\n")
+    write(tmp_path / "b.csv", "id,v\n1,10\n2,25\n")
+    cluster.run("sync", "t", tmp_path, "--where", "id = 1")
+    assert "b.csv was loaded into t, and another --where left out" in refusal(cluster, "sync", "t", tmp_path, *wider)
+    cluster.run("sync", "t", tmp_path, "--follow-deletions", *wider)
+    assert value(cluster, "SELECT SUM(v) FROM t") == 36
+    assert "in step" in cluster.run("sync", "t", tmp_path, *wider).stdout
+
+
+def test_FE06_a_sync_whose_filter_moves_on_goes_on(cluster, tmp_path):
+    for day in (1, 2, 3):
+        write(tmp_path / f"{day}.csv", f"day,v\n0,500\n{day},7\n")
+        cluster.run("sync", "t", tmp_path, "--skip", "day", "--where", f"day >= {day} -- recent")
+    assert value(cluster, "SELECT SUM(v) FROM t") == 21
+    assert "--where left out" in refusal(cluster, "sync", "t", tmp_path, "--skip", "day")
+
+
+def test_FD04_a_later_file_is_read_with_the_escapes_of_the_earlier(cluster, loads):
+    assert loads('i,s\n1,"C:\\\\dir, old"\n2,"5\\" pipe"\n')
+    assert loads('i,s\n0,"C:\\\\dir, old"\n')
+    assert cluster.sql("SELECT DISTINCT s FROM t WHERE i < 2") == [["C:\\dir, old"]]
+    assert loads('i,s\n0,"\\\\host, old"\n', "--replace")
+    assert value(cluster, "SELECT s FROM t") == "\\\\host, old"
+
+
+@pytest.mark.parametrize("spellings", [("1", "01"), ("01", "1")])
+def test_FD07_a_folder_is_not_merged_with_an_earlier_loads(cluster, tmp_path, spellings):
+    first, second = (write(tmp_path / f"dept={it}/a.csv", "v\n1\n") for it in spellings)
+    cluster.run("load", "t", first)
+    assert "the same as numbers" in refusal(cluster, "load", "t", second)
+    cluster.run("load", "t", second, "--type", "dept=BIGINT")
+    write(tmp_path / "dept=2/a.csv", "v\n1\n")
+    cluster.run("sync", "t", tmp_path)
+    assert tables(cluster) == {"t": 3}
+
+
 def test_FD03_sync_does_not_double_a_table_that_was_made_again(cluster, tmp_path):
     write(tmp_path / "1.csv", "at,v,who\n2026-01-01 08:00:00,10.1,O'Hara\n2026-01-02 08:00:00,,\n")
     cluster.run("sync", "old", tmp_path)

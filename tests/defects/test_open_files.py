@@ -25,15 +25,6 @@ def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
 
 
 @pytest.mark.xfail(strict=True, raises=StillOpen)
-def test_FE06_a_sync_with_a_wider_filter_loads_the_rest_or_refuses(cluster, tmp_path):
-    (tmp_path / "a.csv").write_text("id,v\n1,10\n2,25\n3,31\n")
-    cluster.run("sync", "synced", tmp_path, "--where", "id = 1")
-    is_done = accepts(cluster, "sync", "synced", tmp_path, "--follow-deletions")
-    if is_done and value(cluster, "SELECT COUNT(*) FROM synced") != 3:
-        raise StillOpen
-
-
-@pytest.mark.xfail(strict=True, raises=StillOpen)
 @pytest.mark.parametrize(
     ("bug", "text"),
     [

@@ -3,7 +3,7 @@
 //! A load's findings follow the version of its first file in the table's record of files. So they come and go with its rows,
 //! whether those are staged, replaced, undone or restored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::Schema;
 use serde::{Deserialize, Serialize};
@@ -27,8 +27,12 @@ pub(crate) enum Finding {
     Notations(u64),
     /// It was at this place among the table's columns, where a renaming leaves it. Only the record has these.
     Place(String, usize),
-    /// A hash of the `--where` that has left out rows. This alone is of its file, and not of the whole load.
+    /// A backslash escaped the quotes of its CSV.
+    Escapes,
+    /// A hash of the `--where` that may have left out rows. This alone is of its file, and not of the whole load.
     Filter(u64),
+    /// What that is the hash of. It may be long, so only one file of a load has it.
+    FilterText(String),
 }
 
 impl Finding {
@@ -37,8 +41,14 @@ impl Finding {
             Self::Untyped(name) | Self::MaybeVersions(name) | Self::Settled(name) | Self::Unit(name, _) => {
                 Some(name)
             }
-            Self::Notations(_) | Self::Place(..) | Self::Filter(_) => None,
+            Self::Notations(_) | Self::Place(..) | Self::Escapes | Self::Filter(_) | Self::FilterText(_) => {
+                None
+            }
         }
+    }
+
+    fn is_of_filter(&self) -> bool {
+        matches!(self, Self::Filter(_) | Self::FilterText(_))
     }
 }
 
@@ -60,20 +70,33 @@ impl Findings {
     pub fn recorded<'a>(versions: impl Iterator<Item = &'a String>, table: &Schema) -> Self {
         let name_now = |at: usize| Some(table.fields().get(at)?.name().clone());
         let all = versions.flat_map(|version| Self::read(version, name_now).0);
-        Self(all.filter(|it| !matches!(it, Finding::Filter(_))).collect())
+        Self(all.filter(|it| !it.is_of_filter()).collect())
     }
 
-    pub fn note_filter(&mut self, filter: &str) {
-        self.0.insert(Finding::Filter(xxh3_64(filter.as_bytes())));
+    /// For the files of one load.
+    pub fn note_filter<'a>(of_files: impl IntoIterator<Item = &'a mut Self>, filter: &str) {
+        let mut text = Some(Finding::FilterText(filter.into()));
+        for Self(found) in of_files {
+            found.insert(Finding::Filter(hash(filter)));
+            found.extend(text.take());
+        }
     }
 
     pub fn keep_filter_of(&mut self, version: &str) {
-        self.0.extend(Self::filter_of(version).map(Finding::Filter));
+        self.0.extend(Self::read(version, |_| None).0.into_iter().filter(Finding::is_of_filter));
     }
 
-    /// Whether a file that is recorded with this version has given all its rows that pass this filter.
+    /// Gives the `--where` with which the file of one of these versions was read, if the record has its text.
+    pub fn filters<'a>(versions: impl Iterator<Item = &'a String>) -> impl Fn(&str) -> Option<String> {
+        let by_hash = |found| if let Finding::FilterText(it) = found { Some((hash(&it), it)) } else { None };
+        let texts: HashMap<_, _> =
+            versions.flat_map(|it| Self::read(it, |_| None).0).filter_map(by_hash).collect();
+        move |version| texts.get(&Self::filter_of(version)?).cloned()
+    }
+
+    /// Whether this version alone shows that its file has given all its rows that pass this filter.
     pub fn covers(version: &str, filter: Option<&str>) -> bool {
-        Self::filter_of(version).is_none_or(|had| filter.is_some_and(|it| xxh3_64(it.as_bytes()) == had))
+        Self::filter_of(version).is_none_or(|had| filter.is_some_and(|it| hash(it) == had))
     }
 
     fn filter_of(version: &str) -> Option<u64> {
@@ -138,7 +161,7 @@ impl Findings {
 
     /// Those that hold of a table even once all its rows are replaced.
     pub fn of_types(mut self) -> Self {
-        self.0.retain(|it| !matches!(it, Finding::Unit(..)));
+        self.0.retain(|it| !matches!(it, Finding::Unit(..) | Finding::Escapes));
         self
     }
 
@@ -164,6 +187,10 @@ impl Findings {
             _ => None,
         })
     }
+}
+
+fn hash(filter: &str) -> u64 {
+    xxh3_64(filter.as_bytes())
 }
 
 pub(crate) fn without_findings(recorded: &str) -> &str {

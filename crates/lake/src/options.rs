@@ -85,6 +85,10 @@ pub struct Options {
     #[arg(skip)]
     #[serde(skip)]
     pub earlier: Findings,
+    /// The names of those loads' files, if their rows are to stay.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub earlier_files: std::sync::Arc<[String]>,
 }
 
 /// What settles a CSV or JSON file that could be read in more than one way.

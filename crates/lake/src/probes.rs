@@ -19,7 +19,11 @@ impl Reading {
         let mut others = self.clone();
         let Some(filter) = &mut others.options.filter else { return Ok(false) };
         *filter = format!("({filter}\n) IS NOT TRUE");
-        Ok(Arc::new(others).first_rows(vec![file])?.is_some())
+        Arc::new(others).takes_any(file)
+    }
+
+    pub fn takes_any(self: &Arc<Self>, file: File) -> Result<bool> {
+        Ok(self.first_rows(vec![file])?.is_some())
     }
 
     /// For a few of the first rows, SQL conditions that only their like meet.

@@ -333,7 +333,7 @@ fn name_constants(file: &mut File) -> Result<()> {
 }
 
 /// The name and the value in each such folder above a file.
-fn partitions_of(place: &str) -> impl Iterator<Item = (&str, &str)> {
+pub(crate) fn partitions_of(place: &str) -> impl Iterator<Item = (&str, &str)> {
     let mut folders = Vec::new();
     for folder in parent(place).unwrap_or_default().split('/') {
         match folder {

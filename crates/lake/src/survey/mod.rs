@@ -35,7 +35,7 @@ use self::kind::{Value, refusal};
 use self::look::{Look, Shape, look};
 pub(crate) use self::names::is_named_like_a_column;
 use crate::findings::{Finding, Findings};
-use crate::list::Declared;
+use crate::list::{Declared, partitions_of};
 use crate::options::{Treatment, covers, is_inside};
 use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
@@ -128,7 +128,7 @@ fn survey_to(
         field_names: Vec::new(),
         stage,
         has_semicolons: None,
-        has_escapes: false,
+        has_escapes: options.earlier.0.contains(&Finding::Escapes),
     };
 
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
@@ -142,7 +142,8 @@ fn survey_to(
         return too_little();
     }
     require_content(listing, &sample, &looks, table.is_some() || !options.types.is_empty())?;
-    reading.has_escapes = looks.iter().any(|look| look.has_escapes);
+    let shows_escapes = looks.iter().any(|look| look.has_escapes);
+    reading.has_escapes |= shows_escapes;
     reading.options.spare_namesakes(looks.iter().map(Look::names));
     if looks.iter().any(|look| look.has_empty_rows) {
         reading.options.text.empty_rows.get_or_insert(Treatment::Skip);
@@ -172,7 +173,7 @@ fn survey_to(
             .collect(),
         trims_unasked: looks.iter().any(|look| look.trims_unasked),
         lacks_types: false,
-        findings: Findings::default(),
+        findings: Findings(shows_escapes.then_some(Finding::Escapes).into_iter().collect()),
     };
     let is_made_text = |name: &str| {
         let known =
@@ -297,15 +298,20 @@ fn require_distinct_folders(column: &Column, files: &[File], options: &Options) 
         return Ok(());
     }
     let (name, mut spellings) = (&column.name, HashMap::new());
-    let constants = files.iter().flat_map(|file| &file.constants).unique();
-    for value in constants.filter(|it| options.renamed(&it.0).eq_ignore_ascii_case(name)).flat_map(|it| &it.1)
+    // Those that the table has may share a number already, if --type has said so.
+    let earlier = options.earlier_files.iter().flat_map(|name| partitions_of(name)).map(|it| (it, false));
+    let constants = files.iter().flat_map(|file| &file.constants);
+    let listed = constants.filter_map(|(key, value)| Some(((key.as_str(), value.as_deref()?), true)));
+    let folders = earlier.chain(listed).unique_by(|it| it.0);
+    for ((_, value), is_new) in
+        folders.filter(|((key, _), _)| options.renamed(key).eq_ignore_ascii_case(name))
     {
         let parsed =
             values::parse(std::iter::once(Some(unpadded(value))), column).ok().filter(|it| it.is_valid(0));
         let Some(number) = parsed.and_then(|it| array_value_to_string(&it, 0).ok()) else { continue };
-        if let Some(other) = spellings.insert(number, value).filter(|other| *other != value) {
+        if let Some(other) = spellings.insert(number, value).filter(|other| is_new && *other != value) {
             let advice = format!(
-                "give --type {name}=VARCHAR to keep them apart, or --type {name}={}",
+                "give --type {name}=VARCHAR to keep them apart in a new table, or --type {name}={}",
                 type_name(&column.data_type)
             );
             return Err(refusal(

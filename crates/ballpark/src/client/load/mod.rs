@@ -250,10 +250,13 @@ impl Job<'_> {
     async fn survey_for(
         &self,
         table: Option<SchemaRef>,
-        options: ballpark_lake::Options,
+        mut options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
         let had = self.client.sources(&self.target.table, None).await?.provenance;
+        if self.replacing.is_none() {
+            options.earlier_files = had.files.keys().cloned().collect();
+        }
         let columns = table.clone().unwrap_or_else(|| Schema::empty().into());
         let mut earlier = Findings::recorded(had.files.values(), &columns);
         if had.digest == 0 && had.files.keys().any(|name| !name.ends_with(".parquet")) {

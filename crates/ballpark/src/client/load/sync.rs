@@ -9,9 +9,10 @@ use std::time::Duration;
 use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
-use ballpark_lake::{File, Findings, Listing, NO_ROWS, Reading};
+use ballpark_lake::{File, Listing, NO_ROWS, Reading};
 use tokio::task::spawn_blocking;
 
+use super::filtered::Rechecked;
 use super::{Job, Target, recorded_files};
 use crate::client::connection::Client;
 use crate::client::printable_lines;
@@ -37,11 +38,12 @@ pub struct SyncOptions {
 }
 
 pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
+    let mut rechecked = Rechecked::default();
     let pause = options.every.map(Duration::try_from_secs_f64).transpose();
     let Some(pause) = pause.map_err(|_| Error::user("bad_request", "--every takes a number of seconds"))?
     else {
         let (loaded, listing) = look(client, &options.target).await?;
-        if !catch_up(client, &options, &loaded, listing.clone()).await? {
+        if !catch_up(client, &options, &loaded, listing.clone(), &mut rechecked).await? {
             listing.notes.iter().for_each(|note| println!("{}", printable_lines(note)));
             println!("{} is in step; there is nothing new.", options.target.table);
         }
@@ -50,7 +52,9 @@ pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
     let mut was_listed = false;
     loop {
         let (outcome, is_listed) = match look(client, &options.target).await {
-            Ok((loaded, listing)) => (catch_up(client, &options, &loaded, listing).await, true),
+            Ok((loaded, listing)) => {
+                (catch_up(client, &options, &loaded, listing, &mut rechecked).await, true)
+            }
             Err(error) => (Err(error), false),
         };
         match outcome {
@@ -111,6 +115,7 @@ async fn catch_up(
     SyncOptions { target, follow_deletions, .. }: &SyncOptions,
     provenance: &Provenance,
     listing: Arc<Listing>,
+    rechecked: &mut Rechecked,
 ) -> Result<bool> {
     let loaded = recorded_files(provenance);
     let present = File::versions(&listing.files);
@@ -122,9 +127,7 @@ async fn catch_up(
     }
     let mut files = listing.files.clone();
     let is_unchanged = |name, then| present.get(name).is_some_and(|now| listing.is_unchanged(now, then));
-    let is_whole = |then: &str| Findings::covers(then, target.reading.filter.as_deref());
-    let stale: Vec<_> =
-        loaded.iter().filter(|(name, then)| !is_unchanged(*name, then) || !is_whole(then)).collect();
+    let stale: Vec<_> = loaded.iter().filter(|(name, then)| !is_unchanged(*name, then)).collect();
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
         // A writer that overwrites a folder empties it first.
@@ -145,15 +148,17 @@ async fn catch_up(
         );
         return Err(Error::user("other_source", message));
     }
-    let stale = stale.first().copied();
-    match stale {
+    let stale = match stale.first() {
+        Some((name, _)) if present.contains_key(*name) => Some((name.to_string(), "has changed")),
+        Some((name, _)) => Some((name.to_string(), "is no longer at the source")),
+        None => {
+            let incomplete = rechecked.find_incomplete(client, target, &listing, &loaded).await?;
+            incomplete.map(|name| (name, "another --where left out rows of it"))
+        }
+    };
+    match &stale {
         None => files.retain(|file| !loaded.contains_key(file.name())),
-        Some((name, then)) => {
-            let fate = match present.contains_key(name) {
-                true if is_unchanged(name, then) => "another --where left out rows of it",
-                true => "has changed",
-                false => "is no longer at the source",
-            };
+        Some((name, fate)) => {
             let situation = format!("{name} was loaded into {}, and {fate}", target.table);
             if !follow_deletions {
                 let advice =
