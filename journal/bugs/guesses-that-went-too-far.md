@@ -18,4 +18,5 @@
 
 - FE08: a brand `Total` that is not the cheapest of its first group is refused again. It has the shape of a distinct count, and loading those is worse.
 - FE07: `2.5, 2.10, 2.25, 3.2` are as likely versions as rates. Undoing the refusal would silently merge the versions 2.1 and 2.10, which is worse.
-- FE06: `sync` records no filter. No fix was tried, for lack of time. Recording it is one line in filtered.rs, but a job whose filter moves each day would then find every file changed.
+
+FE06 has [a fix of its own](one-load-forgot-another.md).

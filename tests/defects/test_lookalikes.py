@@ -1,5 +1,7 @@
 """Data that only looks like totals or a mark for NULL, and totals and cut ids that only look like data."""
 
+import random
+
 import pytest
 
 
@@ -46,3 +48,57 @@ def test_the_mark_for_null_may_have_places(cluster, mark, text):
     rows = f"id;v\n1;{text}\n2;1{text[3]}5\n"
     cluster.run("load", f"with_{mark}", "-", "--null", "999", "--decimal", mark, input=rows)
     assert cluster.sql(f"SELECT id FROM with_{mark} WHERE v IS NULL") == [[1]]
+
+
+REPORTS = {
+    "accounts": ("account,name,vendor,amount", "{k}{i}0,{group} item {i},V{i},{x}", "{k}99,{group},,{x}"),
+    "numbered": ("line,region,customer,amount", "{line},{group},C{i},{x}", "{line},Delsumma,,{x}"),
+    "outline": ("region,invoice,customer,amount", "{group},INV{line},C{i},{x}", "{group},{i} invoices,,{x}"),
+    "french": ("region,customer,amount", "{group},C{i},{x}", "{group},Sous-total,{x}"),
+    "czech": ("region,customer,amount", "{group},C{i},{x}", "{group},Mezisoučet,{x}"),
+    "first_field": ("customer,amount", "C{line},{x}", "Carried forward,{x}"),
+    "dated": ("day,customer,amount", "20{k}-01-01,C{i},{x}", "20{k}-01-01,Välisumma,{x}"),
+}
+
+
+@pytest.mark.parametrize("kind", REPORTS)
+def test_OF02_OF03_subtotals_are_known_by_their_sums_whatever_their_labels(cluster, tmp_path, kind):
+    (header, row, total), dice, rows = REPORTS[kind], random.Random(1), 0
+    lines = [header]
+    for k, group in enumerate(["North", "South", "East", "West", "Central"], 41):
+        cents = [dice.randrange(10_000, 900_000) for _ in range(dice.randint(3, 6))]
+        parts = [(row, i, x) for i, x in enumerate(cents, 1)]
+        parts.insert(0 if kind == "outline" else len(parts), (total, len(cents), sum(cents)))
+        for form, i, x in parts:
+            lines.append(form.format(k=k, group=group, i=i, x=f"{x / 100:.2f}", line=len(lines)))
+        rows += len(cents)
+    (file := tmp_path / "a.csv").write_text("\n".join(lines) + "\n")
+    assert "--totals" in cluster.run("load", kind, file, check=False).stderr
+    cluster.run("load", kind, file, "--totals", "skip")
+    assert cluster.sql(f"SELECT COUNT(*) FROM {kind}") == [[rows]]
+
+
+def test_names_that_recur_beside_small_numbers_are_data(cluster, tmp_path):
+    dice, rows = random.Random(2), 0
+    for n in range(400):
+        stores, items, most = dice.randint(2, 8), dice.randint(3, 5), dice.choice([3, 10, 30])
+        lines = [f"S{store},I{item},{dice.randint(1, most)}" for store in range(stores) for item in range(items)]
+        (tmp_path / f"{n}.csv").write_text("\n".join(["store,item,sold", *lines, ""]))
+        rows += len(lines)
+    cluster.run("load", "sales", tmp_path)
+    assert cluster.sql("SELECT COUNT(*) FROM sales") == [[rows]]
+
+
+@pytest.mark.parametrize(
+    ("mark", "same", "other"),
+    [
+        ("-99.9", "-99.90", "-99.99"),
+        ("-999.0", "-999", "-9990"),
+        ("-999", "-9.990000000000000000e+02", "1.25"),
+        ("999999999999999999", "999999999999999999", "999999999999999998"),
+    ],
+)
+def test_OF04_a_number_that_marks_null_does_so_in_any_spelling(cluster, mark, same, other):
+    cluster.sql("DROP TABLE IF EXISTS marked")
+    cluster.run("load", "marked", "-", f"--null={mark}", input=f"id,x\n1,{mark}\n2,{other}\n3,{same}\n")
+    assert cluster.sql("SELECT id FROM marked WHERE x IS NOT NULL") == [[2]]

@@ -109,7 +109,7 @@ pub fn parse_some_plain<'a>(
     column: &Column,
     is_plain: impl Fn(usize) -> bool,
 ) -> Result<ArrayRef, Misfit> {
-    let reader = PrimitiveReader { column, is_plain: &is_plain };
+    let reader = PrimitiveReader::new(column, &is_plain);
     let values = values.enumerate().map(|(index, value)| value.filter(|it| !reader.is_null(index, it)));
     let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
     let is_amount = |value: &str| may_round || !is_code(value);
@@ -185,27 +185,40 @@ fn parsed<'a, T>(
 struct PrimitiveReader<'a> {
     column: &'a Column,
     is_plain: &'a dyn Fn(usize) -> bool,
+    /// The marks for NULL that are numbers, each with its [`significant_digits`].
+    null_numbers: Vec<(f64, String)>,
 }
 
-impl PrimitiveReader<'_> {
+/// Two numbers that are one as floats may still differ in these.
+fn significant_digits(plain: &str) -> String {
+    let mantissa = plain.chars().take_while(|it| !matches!(it, 'e' | 'E'));
+    mantissa.filter(char::is_ascii_digit).collect::<String>().trim_matches('0').into()
+}
+
+impl<'r> PrimitiveReader<'r> {
+    fn new(column: &'r Column, is_plain: &'r dyn Fn(usize) -> bool) -> Self {
+        let number = |plain: &str| Some((plain.parse().ok()?, significant_digits(plain)));
+        let marks = column.nulls.iter().filter(|_| column.data_type.is_numeric());
+        let null_numbers = marks.filter_map(|it| number(it).or_else(|| number(&column.notation.number(it)?)));
+        Self { column, is_plain, null_numbers: null_numbers.filter(|it| f64::is_finite(it.0)).collect() }
+    }
+
     #[inline]
     fn is_null(&self, index: usize, value: &str) -> bool {
-        self.column.nulls.iter().any(|null| {
-            let value = value.trim_ascii();
-            value
-                .strip_prefix(null.as_str())
-                .is_some_and(|rest| rest.is_empty() || self.only_adds_places(index, value, null))
-        })
+        self.column.nulls.iter().any(|null| null == value.trim_ascii())
+            || !self.null_numbers.is_empty() && self.is_null_number(index, value.trim_ascii())
     }
 
     /// A column of floats has `-999.0` for the mark `-999`. But `999.000` may be thousands.
-    fn only_adds_places(&self, index: usize, value: &str, mark: &str) -> bool {
+    fn is_null_number(&self, index: usize, value: &str) -> bool {
         let Column { data_type, notation, .. } = self.column;
-        let is_mark =
-            |plain: &str| plain.strip_prefix(mark).is_some_and(|it| it.trim_end_matches('0') == ".");
-        if !data_type.is_numeric() {
-            false
-        } else if notation.has_plain_points() || (self.is_plain)(index) {
+        let is_mark = |plain: &str| {
+            let read = plain.parse();
+            self.null_numbers.iter().any(|(number, digits)| {
+                read == Ok(*number) && (data_type.is_floating() || significant_digits(plain) == *digits)
+            })
+        };
+        if notation.has_plain_points() || (self.is_plain)(index) {
             is_mark(value) && !(data_type.is_integer() && value.ends_with(".000"))
         } else {
             notation.number(value).is_some_and(|it| is_mark(&it))

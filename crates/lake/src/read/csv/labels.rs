@@ -8,11 +8,15 @@ use crate::survey::{is_number_or_date, is_usual_null};
 
 const STATISTICS: [&str; 9] =
     ["average", "avg", "mean", "median", "min", "minimum", "max", "maximum", "count"];
-const WORDS: [&str; 25] = [
+const WORDS: [&str; 32] = [
     "total",
     "totals",
     "subtotal",
     "sub-total",
+    "subtotals",
+    "subtotaal",
+    "subtotale",
+    "sous-total",
     "sum",
     "summe",
     "ergebnis",
@@ -34,6 +38,9 @@ const WORDS: [&str; 25] = [
     "总计",
     "合計",
     "합계",
+    "小計",
+    "小计",
+    "소계",
 ];
 /// Beyond so many fields, a bare `Total` after the keys of the row above is more likely a value like any other.
 const LABEL_FIELDS: usize = 4;

@@ -8,6 +8,7 @@ mod keyed;
 mod row;
 mod runs;
 mod tally;
+mod worded;
 
 use std::cmp::Reverse;
 
@@ -19,6 +20,7 @@ use self::keyed::Keyed;
 use self::row::{Fields, Row, Shape, fields_in, lacked_keys};
 use self::runs::{Above, Below};
 use self::tally::Tally;
+use self::worded::{Word, Worded};
 use super::records::Rows;
 
 /// A key is watched no longer once so many rows have lacked it in batches that showed no subtotals.
@@ -46,6 +48,7 @@ trait Layout {
 #[derive(Default)]
 pub struct Watch {
     lacking: [u64; row::KEYS],
+    has_begun: bool,
 }
 
 impl Watch {
@@ -56,7 +59,8 @@ impl Watch {
             keys |= Fields::from(here > 0 && *so_far < CLEARING_ROWS) << key;
             *so_far += here;
         }
-        let tallies = tally(keys, &|show| {
+        let word = if std::mem::replace(&mut self.has_begun, true) { None } else { Word::find(rows) };
+        let tallies = tally(keys, word, &|show| {
             show(rows);
             Ok(())
         })?;
@@ -65,15 +69,18 @@ impl Watch {
 }
 
 pub fn search(replay: Replay) -> Result<Subtotals> {
-    let mut keys = 0;
-    replay(&mut |rows| lacked_keys(rows).iter().positions(|&it| it > 0).for_each(|key| keys |= 1 << key))?;
-    let found = best(tally(keys, replay)?);
+    let (mut keys, mut word) = (0, None);
+    replay(&mut |rows| {
+        word.get_or_insert_with(|| Word::find(rows));
+        lacked_keys(rows).iter().positions(|&it| it > 0).for_each(|key| keys |= 1 << key);
+    })?;
+    let found = best(tally(keys, word.flatten(), replay)?);
     Ok(found.map_or_else(Subtotals::default, |it| Subtotals { rows: it.totals, doubtful: it.doubtful }))
 }
 
-/// For each layout in which rows lack one of these keys.
-fn tally(keys: Fields, replay: Replay) -> Result<Vec<Vec<Tally>>> {
-    if keys == 0 {
+/// For each layout in which rows lack one of these keys, or have the word.
+fn tally(keys: Fields, word: Option<Word>, replay: Replay) -> Result<Vec<Vec<Tally>>> {
+    if keys == 0 && word.is_none() {
         return Ok(Vec::new());
     }
     let (mut shape, mut runs, mut keyed) = (None, Vec::<Box<dyn Layout>>::new(), Vec::new());
@@ -86,6 +93,7 @@ fn tally(keys: Fields, replay: Replay) -> Result<Vec<Vec<Tally>>> {
                 runs.push(Box::new(Below::new(key, &shape, false)));
                 runs.push(Box::new(Above::new(key, &shape)));
             }
+            runs.extend(word.map(|it| Box::new(Worded::new(it, &shape)) as _));
             // The numbers before a key are keys too, unless the amounts come first.
             let sets = fields_in(keys).map(|key| (2 << key) - 1).chain([0]).map(|it| it | shape.texts);
             keyed.extend(sets.unique().map(|keys| Keyed::new(keys, &shape)));

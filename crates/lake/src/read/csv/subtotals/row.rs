@@ -7,6 +7,7 @@ use crate::options::DecimalMark;
 use crate::read::csv::labels::{is_blank, is_label};
 use crate::read::csv::records::Rows;
 use crate::read::csv::sums::{MARKS, amount};
+use crate::survey::is_number_or_date;
 
 /// A subtotal lacks one of so many first fields.
 pub const KEYS: usize = 16;
@@ -29,11 +30,13 @@ pub struct Shape {
     /// The columns of amounts. One that can be read in two ways is there twice.
     pub measures: Vec<(usize, DecimalMark)>,
     pub texts: Fields,
+    /// Those of the texts that have only dates.
+    pub dates: Fields,
 }
 
 impl Shape {
     pub fn of(rows: Rows) -> Self {
-        let (mut measures, mut texts) = (Vec::new(), 0);
+        let (mut measures, mut texts, mut dates) = (Vec::new(), 0, 0);
         for field in 0..rows.fields {
             let cells = (0..rows.len()).map(|row| rows.cell(row, field));
             let cells = cells.filter(|it| !is_no_key(it)).take(SAMPLED_ROWS).collect_vec();
@@ -41,7 +44,9 @@ impl Shape {
                 |mark| Some((mark, cells.iter().map(|it| amount(it, mark)).collect::<Option<Vec<_>>>()?));
             let readings = MARKS.into_iter().filter_map(read).dedup_by(|a, b| a.1 == b.1).collect_vec();
             if readings.is_empty() {
-                texts |= Fields::checked_shl(1, field as u32).unwrap_or(0);
+                let bit = Fields::checked_shl(1, field as u32).unwrap_or(0);
+                texts |= bit;
+                dates |= if cells.iter().all(|it| is_number_or_date(it)) { bit } else { 0 };
             } else if !cells.is_empty() {
                 measures.extend(readings.into_iter().map(|(mark, _)| (field, mark)));
             }
@@ -49,7 +54,7 @@ impl Shape {
         if measures.len() > 2 * MEASURES {
             measures.drain(MEASURES..measures.len() - MEASURES);
         }
-        Self { measures, texts }
+        Self { measures, texts, dates }
     }
 }
 
@@ -61,7 +66,7 @@ pub struct Row {
     pub has_label: bool,
     /// The others, if they differ from the row above.
     pub own: Fields,
-    /// Those of them in which the row above has a value too.
+    /// Those of them in which the row above has a value too, if this row has a date.
     changed: Fields,
     /// Of each of the first fields.
     pub hashes: Vec<u64>,
@@ -85,14 +90,19 @@ impl Row {
                 self.own |= 1 << field;
             }
         }
-        self.changed = self.own & filled_above;
+        self.changed = if shape.dates & !self.lacking == 0 { 0 } else { self.own & filled_above };
         self.amounts.clear();
         let amounts = shape.measures.iter().map(|&(field, mark)| amount(rows.cell(at, field), mark));
         self.amounts.extend(amounts.map(|it| it.unwrap_or(0.0)));
     }
 
-    /// Whether it lacks the key, and has no more than a label of its own before it. A payment that settles the invoices above
-    /// has also its own id or day. Numbers count as one, since they may be sums.
+    pub fn without(&self, key: usize) -> Self {
+        let bit = 1 << key;
+        Self { lacking: self.lacking | bit, own: self.own & !bit, ..self.clone() }
+    }
+
+    /// Whether it lacks the key, and is no event. A payment that settles the invoices above is one: it has a date, and more than
+    /// a label of its own before the key. Numbers count as one, since they may be sums.
     pub fn may_sum_over(&self, key: usize, texts: Fields) -> bool {
         let changed = self.changed & ((1 << key) - 1);
         self.lacks(key)
@@ -128,6 +138,6 @@ pub fn lacked_keys(rows: Rows) -> [u64; KEYS] {
     counts
 }
 
-fn is_no_key(cell: &str) -> bool {
+pub fn is_no_key(cell: &str) -> bool {
     is_blank(cell) || is_label(cell)
 }

@@ -133,6 +133,11 @@ impl Tally {
         self.may_sum_more |= group.terms >= TELLING_TERMS && amount.abs() >= 0.5 * group.size;
     }
 
+    /// Any value might have been taken for the word, so its rows must be bare, nearly all add up, and show as much as hidden ones.
+    pub fn for_any_word(self) -> Option<Self> {
+        (self.has_bare_sum && self.sums >= 4 * self.misses).then_some(Self { has_bare_sum: false, ..self })
+    }
+
     /// It is the best of so many `tries`.
     pub fn is_convincing(&self, tries: f64) -> bool {
         // A sum that is also a usual amount, as 29.99 may be beside 19.99 and 10, is as likely as that amount is.
