@@ -19,3 +19,9 @@ had written last.
 **A backup from before they parted (W04).** A backup now lists when each node's folder was made, which `cp`, `rsync` and `tar` cannot carry over. If no folder is the same as in the earlier backup, it is refused until it is given `--moved`.
 Replacing nodes one by one between backups needs no flag. Addresses and host names were weighed, but containers change those at every start. A clone of whole disks has every byte and time of its original, so nothing in it can tell.
 The test is `test_W04_*` in tests/defects/test_backups.py. A backup asks each node once more.
+
+Where the file system does not record when a folder was made, the time of the last change to a worker's `disk-id` stands for it, which no copy carries over either (`test_W04_*` in tests/defects/test_operators_tools.py).
+
+**Why a clone of whole disks stays open.** Take two histories. In one a cluster is backed up, stopped and started again. In the other its disks are cloned while it is stopped, and the clone is started in its place.
+Every node reads the same bytes in both, and so does the command in the backup's folder. The first must be accepted, so the second is. Only the identity of the hardware differs, and that also changes whenever a container is rescheduled.
+The original's next backup is refused, so the mistake does not stay hidden, and neither cluster loses a row.

@@ -13,7 +13,7 @@ history after it was last seen: for 5 s at least, or 30 s if its coordinator is 
 **Test.** `test_a_query_older_than_the_history_*` in tests/defects/test_promises.py, and `test_an_export_of_a_dropped_table_*` in test_runaways.py.
 
 **Cost.** A reader holds the log back, by 10,000 entries at most, and replaced files stay for up to one more history after it ends. A coordinator that is
-paused for longer than the history, 15 minutes by default, is taken for lost, and its export can still break off.
+paused for longer than the history, 15 minutes by default, was taken for lost. That is [mended since](the-files-of-a-silent-coordinator.md).
 
 **Who tried to break it.** A tester who did not write it dropped a table while queries and changes went on. Its space came back [a whole history
 late](space-kept-for-later-readers.md). Resuming was not attacked.

@@ -11,6 +11,7 @@ Without that note it would take a table that had since been changed for one that
 
 A model tester then found that a second run put back a retention that an admin had changed (SC03), and closed views over its own tables (SC04).
 A retention is set only if a note says that it is still owed, and the table has none. The first closing of views comes before the restore's note, and is not repeated.
+A second run also passes over the views that are in already, and a restore of named tables that is refused at its first table drops its notes (tests/defects/test_operators_tools.py).
 
 **Test.** `test_a_long_load_that_was_interrupted_*` and `test_a_restore_that_was_broken_off_*` in tests/defects/test_backups.py.
 

@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -73,6 +74,28 @@ int fsync(int file) {
     while (on_open(file, "hanging")) usleep(50000);
     if (on_open(file, "slow") && is_segments(file)) usleep(1500000);
     return REAL(fsync)(file);
+}
+
+/* "garbling" changes the middle byte of every write, and "garbling_much" that of each one of over 8 KiB. */
+static const void *garbled(int file, const void *bytes, size_t count) {
+    static __thread char *copy;
+    if (count < 64 || !(has("garbling") && on_open(file, "garbling") || count > 8192 && on_open(file, "garbling_much")))
+        return bytes;
+    copy = memcpy(realloc(copy, count), bytes, count);
+    copy[count / 2] ^= 1;
+    return copy;
+}
+
+ssize_t write(int file, const void *bytes, size_t count) { return syscall(SYS_write, file, garbled(file, bytes, count), count); }
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    return REAL(pwrite64)(file, garbled(file, bytes, count), count, at);
+}
+
+int statx(int from, const char *path, int flags, unsigned mask, struct statx *found) {
+    int outcome = REAL(statx)(from, path, flags, mask, found);
+    if (!outcome && has("ageless")) found->stx_mask &= ~STATX_BTIME;
+    return outcome;
 }
 
 int connect(int socket, const struct sockaddr *to, socklen_t length) {

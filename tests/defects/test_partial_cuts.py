@@ -2,7 +2,6 @@
 
 import socket
 
-import pytest
 from harness import Refused, eventually
 from test_liveness import cut  # noqa: F401
 
@@ -32,7 +31,6 @@ def test_a_load_soon_fails_on_a_coordinator_that_no_worker_can_call(up):
         assert cluster.last("INSERT INTO t VALUES (1)", seconds=90)["error"]["code"] == "too_few_copies"
 
 
-@pytest.mark.xfail(strict=False, reason="a leader gives way only if it has lost most workers, or while it restarts")
 def test_upkeep_moves_to_the_coordinator_that_reaches_every_copy(cut, up):  # noqa: F811
     cluster = up("--workers 4 --copies 2 --coordinators 2 --partitions 32")
     cluster.load("t", "SELECT i AS id, i % 100 AS kind FROM range(300000) r(i)", "--shard-key id")

@@ -1,13 +1,13 @@
 //! The command line.
 
-use std::io::{IsTerminal, stdout};
+use std::io::{IsTerminal, Write, stderr, stdout};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use ballpark::client::printable_lines;
 use ballpark::local::ClusterCommand;
-use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
+use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, RETIRED_STATUS, WorkerCommand};
 use ballpark_error::{Error, Result};
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -48,8 +48,10 @@ fn main() -> ExitCode {
             ExitCode::from(130)
         }
         Err(error) => {
-            eprintln!("error: {}", printable_lines(format_args!("{error:#}")));
-            ExitCode::FAILURE
+            // A node's log may be on the very disk that is full.
+            _ = writeln!(stderr(), "error: {}", printable_lines(format_args!("{error:#}")));
+            let is_retired = error.downcast_ref::<Error>().is_some_and(|error| error.code == "retired");
+            if is_retired { RETIRED_STATUS.into() } else { ExitCode::FAILURE }
         }
     }
 }

@@ -213,7 +213,7 @@ impl History {
         &self.last().snapshot
     }
 
-    pub(crate) fn oldest(&self) -> u64 {
+    pub fn oldest(&self) -> u64 {
         self.versions[0].snapshot.version
     }
 

@@ -180,6 +180,8 @@ impl Coordinator {
             () = self.clock.keep() => Ok(()),
             retired = self.follow_catalog() => Err(retired),
             () = self.bound_history() => Ok(()),
+            () = self.keep_leaving_notes() => Ok(()),
+            () = self.repair_drafts() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
             () = self.study_demand() => Ok(()),
             () = self.keep_history() => Ok(()),

@@ -5,12 +5,13 @@
 //! passed over like a node that is down.
 //!
 //! Libraries use the disk too, with calls that nobody can time. So whenever work takes long, or somebody asks, the node
-//! *probes* its disk: it writes and syncs a few bytes, under the same deadlines.
+//! *probes* its disk: it writes and syncs a block, and reads that back, under the same deadlines.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{DISK_FAILED, DISK_STUCK, Error, Result};
@@ -27,6 +28,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub(crate) const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// A disk that refuses does so at once. One that is slower is not waited for.
 const PROBE_TAKES: Duration = Duration::from_millis(100);
+const PROBE_BYTES: usize = 4096;
+/// The code of the fault of a worker that can read none of its copies.
+pub(crate) const UNREADABLE: &str = "disk_unreadable";
 
 /// When a call will be overdue, and a number to tell it from others.
 type Deadline = (Instant, u64);
@@ -44,6 +48,7 @@ pub(crate) struct Disk {
     probed: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Of the last probe that ended.
     failure: Mutex<Option<Error>>,
+    gives_no_copy: AtomicBool,
 }
 
 /// A call that is under way.
@@ -57,8 +62,8 @@ impl Drop for Timed<'_> {
 
 impl Disk {
     pub fn new(node: &str, dir: &Path) -> Arc<Self> {
-        let (deadlines, probed, failure) = Default::default();
-        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, probed, failure })
+        let (deadlines, probed, failure, gives_no_copy) = Default::default();
+        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, probed, failure, gives_no_copy })
     }
 
     /// The disk is stuck if what this returns lives for longer.
@@ -122,7 +127,28 @@ impl Disk {
     pub async fn fault(self: &Arc<Self>, age: Duration) -> Option<Error> {
         self.probe_unless_within(age);
         _ = timeout(PROBE_TAKES, self.probed.lock()).await;
-        self.require_unstuck().err().or_else(|| self.failure.lock().clone())
+        self.known_fault()
+    }
+
+    /// It waits for a probe only if the last one failed.
+    pub async fn require_well(self: &Arc<Self>) -> Result<()> {
+        match self.known_fault() {
+            Some(_) => self.fault(Duration::ZERO).await.map_or(Ok(()), Err),
+            None => Ok(()),
+        }
+    }
+
+    fn known_fault(&self) -> Option<Error> {
+        let unreadable = || {
+            Error::transient(UNREADABLE, format!("the disk of {} gives back none of its segments", self.node))
+        };
+        let failure = self.require_unstuck().err().or_else(|| self.failure.lock().clone());
+        failure.or_else(|| self.gives_no_copy.load(Relaxed).then(unreadable))
+    }
+
+    /// A probe's new file may well be read where no segment can.
+    pub fn note_whether_it_gives_copies(&self, gives_any: bool) {
+        self.gives_no_copy.store(!gives_any, Relaxed);
     }
 
     pub fn probe_unless_within(self: &Arc<Self>, age: Duration) {
@@ -144,8 +170,18 @@ impl Disk {
     }
 
     fn probe(&self) -> Result<()> {
-        let mut file = self.watch(CREATES_WITHIN, || tempfile::tempfile_in(&self.dir))?;
-        Ok(self.watch(ENDS_WITHIN, move || file.write_all(b"probe").and_then(|()| file.sync_all()))?)
+        let file = self.watch(CREATES_WITHIN, || tempfile::tempfile_in(&self.dir))?;
+        let (written, mut read) = (rand::random::<[u8; PROBE_BYTES]>(), [0; PROBE_BYTES]);
+        self.watch(ENDS_WITHIN, move || {
+            file.write_all_at(&written, 0)?;
+            file.sync_all()?;
+            file.read_exact_at(&mut read, 0)?;
+            if read == written {
+                Ok(())
+            } else {
+                Err(Error::transient("corrupt", "it damages what it is given"))
+            }
+        })
     }
 
     fn require_unstuck(&self) -> Result<()> {

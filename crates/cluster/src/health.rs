@@ -10,7 +10,7 @@ use ballpark_transport::{Request, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
-use crate::disk::{Disk, PROBE_EVERY};
+use crate::disk::{Disk, PROBE_EVERY, UNREADABLE};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskHealth {
@@ -22,8 +22,15 @@ pub(crate) struct AskHealth {
 pub struct Health {
     name: String,
     pub disk_fault: Option<Error>,
-    /// When the node's folder was made, if its file system knows. No copy of the folder has the same.
+    /// When the node's folder was made, if that is known. No copy of the folder has the same.
     pub(crate) folder_made: Option<SystemTime>,
+}
+
+impl Health {
+    /// Whether the segments that the node keeps count as copies.
+    pub fn gives_copies(&self) -> bool {
+        self.disk_fault.as_ref().is_none_or(|fault| fault.code != UNREADABLE)
+    }
 }
 
 impl Request for AskHealth {
@@ -32,7 +39,7 @@ impl Request for AskHealth {
 }
 
 pub(crate) fn routes(router: Router, disk: &Arc<Disk>) -> Router {
-    let (disk, folder_made) = (disk.clone(), disk.dir.metadata().and_then(|it| it.created()).ok());
+    let (disk, folder_made) = (disk.clone(), ballpark_storage::Store::made(&disk.dir));
     router.call(move |AskHealth { age }| {
         let disk = disk.clone();
         async move { Ok(Health { name: disk.node.clone(), disk_fault: disk.fault(age).await, folder_made }) }

@@ -19,6 +19,7 @@ use ballpark_transport::{Backoff, Request, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
 
 const CLUSTER_FILE: &str = "cluster-id";
@@ -34,6 +35,16 @@ pub(crate) struct Join {
 
 impl Request for Join {
     const METHOD: &'static str = "join";
+    const WORKERS_MAY_ASK: bool = true;
+    type Reply = u128;
+}
+
+/// The same, unless the worker has been retired.
+#[derive(Serialize, Deserialize)]
+struct Rejoin(Join);
+
+impl Request for Rejoin {
+    const METHOD: &'static str = "rejoin";
     const WORKERS_MAY_ASK: bool = true;
     type Reply = u128;
 }
@@ -55,12 +66,13 @@ impl Drop for Waiting<'_> {
 }
 
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    let coordinator = coordinator.clone();
-    router.call(move |join: Join| coordinator.clone().admit(join))
+    router
+        .call(with(coordinator, |coordinator, join: Join| coordinator.admit(join, false)))
+        .call(with(coordinator, |coordinator, Rejoin(join)| coordinator.admit(join, true)))
 }
 
 impl Coordinator {
-    async fn admit(self: Arc<Self>, join: Join) -> Result<u128> {
+    async fn admit(self: Arc<Self>, join: Join, unless_retired: bool) -> Result<u128> {
         if !self.has_caught_up() {
             self.meet(&join).await?;
             self.until_caught_up().await;
@@ -68,6 +80,14 @@ impl Coordinator {
         self.require_free_name(&join.worker).await?;
         // However long the request has waited, the worker must still be where it says.
         self.meet(&join).await?;
+        // A catalog that is taken on trust may be older than the worker.
+        if unless_retired
+            && join.cluster.is_some()
+            && !self.doubts.is_trusted
+            && !self.catalog.latest().await?.workers.contains_key(&join.worker.name)
+        {
+            return Err(Error::user("retired", format!("{} has left the cluster", join.worker.name)));
+        }
         let version = self.commit_join(join.worker).await?;
         self.offer_to_witnesses(version).await;
         Ok(self.catalog.cluster())
@@ -154,7 +174,11 @@ impl WorkerNode {
         let join = self.introduction();
         let mut backoff = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
         for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
-            match self.peers.call(address, &join).await {
+            let reply = match self.unless_retired {
+                true => self.peers.call(address, &Rejoin(self.introduction())).await,
+                false => self.peers.call(address, &join).await,
+            };
+            match reply {
                 Ok(_) if join.cluster.is_some() => return Ok(()),
                 Ok(cluster) => return self.remember_cluster(cluster),
                 Err(error) if error.is_transient() => tracing::warn!(address, %error, "could not join yet"),

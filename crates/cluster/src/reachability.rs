@@ -106,8 +106,7 @@ impl Coordinator {
         self.reachability.found_isolated.lock().is_some_and(|then| then.elapsed() < 2 * REPLY_WITHIN)
     }
 
-    /// For a reader that cannot be told to move once it has begun.
-    pub async fn require_not_cut_off_from(&self, table: &Table) -> Result<()> {
+    pub(crate) async fn require_not_cut_off_from(&self, table: &Table) -> Result<()> {
         if self.others().is_empty() {
             return Ok(());
         }
@@ -147,10 +146,8 @@ impl Coordinator {
             return Verdict::Stay;
         }
         let sample = workers().choose_multiple(&mut rand::rng(), SAMPLE);
-        let ask =
-            async |other: &String| timeout(REPLY_WITHIN, self.peers.call(other, &silent)).await.ok()?.ok();
         let (answering, replies, ()) =
-            tokio::join!(self.answering(&sample), join_all(others.iter().map(ask)), sleep(REPLY_WITHIN));
+            tokio::join!(self.answering(&sample), self.ask_others_to(&silent), sleep(REPLY_WITHIN));
 
         let reaches_most = 2 * answering.len() > sample.len();
         let is_outdone = replies.iter().flatten().flatten().any(|worker| self.peers.is_silent(worker));
@@ -164,6 +161,23 @@ impl Coordinator {
         let answering = snapshot.workers.values().filter(|worker| answering.contains(&worker.address));
         let hosts = answering.unique_by(|worker| &worker.host).count();
         if hosts < snapshot.hosts_needed() { Verdict::Isolated } else { Verdict::Move }
+    }
+
+    /// Of the workers that are silent here, up to a sample's worth.
+    pub(crate) async fn count_reached_only_by_others(&self) -> usize {
+        let snapshot = self.catalog.known();
+        let workers = snapshot.workers.values().map(|worker| worker.address.clone());
+        let silent = Reach(workers.filter(|worker| self.peers.is_silent(worker)).take(SAMPLE).collect());
+        if silent.0.is_empty() {
+            return 0;
+        }
+        self.ask_others_to(&silent).await.into_iter().flatten().flatten().unique().count()
+    }
+
+    async fn ask_others_to(&self, reach: &Reach) -> Vec<Option<Vec<String>>> {
+        let ask =
+            async |other: &String| timeout(REPLY_WITHIN, self.peers.call(other, reach)).await.ok()?.ok();
+        join_all(self.others().iter().map(ask)).await
     }
 
     async fn answering(&self, addresses: &[String]) -> Vec<String> {

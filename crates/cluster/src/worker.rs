@@ -16,7 +16,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::history;
 use crate::disk::Disk;
-use crate::{clock, copies, correct, exact, health, load, membership, projection, query, task, witness};
+use crate::{
+    clock, copies, correct, exact, health, load, membership, projection, query, task, upkeep, witness,
+};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -36,6 +38,8 @@ pub struct WorkerOptions {
     pub exact_limits: exact::ExactLimits,
     /// The bytes that all shuffled joins may use here together. By default, a share of the machine's.
     pub shuffle_memory: Option<usize>,
+    /// If it has left the cluster, it is refused with the code `retired`, and does not join as a new worker.
+    pub unless_retired: bool,
 }
 
 pub struct WorkerNode {
@@ -45,6 +49,7 @@ pub struct WorkerNode {
     pub(crate) dir: PathBuf,
     /// The one that its disk belongs to. A new disk has none until it has joined.
     pub(crate) cluster: OnceLock<u128>,
+    pub(crate) unless_retired: bool,
     pub(crate) disk: Arc<Disk>,
     pub(crate) store: Store,
     pub(crate) cache: Cache,
@@ -72,6 +77,7 @@ impl WorkerNode {
             is_crowded,
             exact_limits,
             shuffle_memory,
+            unless_retired,
         } = options;
         let peers = Peers::new(credentials);
         let pool = if is_crowded { Pool::crowded(threads) } else { Pool::new(threads) };
@@ -94,6 +100,7 @@ impl WorkerNode {
             host,
             address,
             dir,
+            unless_retired,
         }))
     }
 
@@ -107,6 +114,7 @@ impl WorkerNode {
         let mut router = Router::new();
         router = health::routes(router, &self.disk);
         router = copies::routes(router, self);
+        router = upkeep::worker_routes(router);
         router = load::worker_routes(router, self);
         router = correct::worker_routes(router, self);
         router = projection::worker_routes(router, self);

@@ -206,7 +206,7 @@ impl Query<'_> {
                     }
                 };
                 // A node that cannot spill runs out of memory instead.
-                if outcome.as_ref().is_err_and(|error| ["io", OUT_OF_MEMORY].contains(&error.code.as_str())) {
+                if outcome.as_ref().is_err_and(|error| may_be_a_disks(error) || error.code == OUT_OF_MEMORY) {
                     let failed = self.with_bad_disks(&members, |_| true).await;
                     if !failed.is_empty() {
                         tactics.estranged.extend(failed);
@@ -311,6 +311,10 @@ impl Query<'_> {
     }
 }
 
+fn may_be_a_disks(error: &Error) -> bool {
+    error.code == "io" || error.code == crate::node::damaged_spill().code
+}
+
 /// How a query has fared beside others on nodes that were short of memory.
 #[derive(Default)]
 pub(crate) struct Crowding {
@@ -394,7 +398,7 @@ impl Tactics {
             Kind::Transient if error.code == BUSY => {}
             // With no members, it is the coordinator's own disk that fails.
             Kind::Transient
-                if error.code == "io" && members == 0 && self.setbacks >= SETBACKS_BEFORE_FEWER =>
+                if may_be_a_disks(&error) && members == 0 && self.setbacks >= SETBACKS_BEFORE_FEWER =>
             {
                 return Err(error);
             }

@@ -21,7 +21,13 @@ pub enum Write {
     Correct(CorrectionPlan),
     /// INSERT and CREATE TABLE AS. The query gives every column of the table. A copy of something closed is `closing`
     /// its name first.
-    Append { table: Definition, rows: ExactPlan, creates: bool, closing: Vec<AccessChange> },
+    Append {
+        table: Definition,
+        rows: ExactPlan,
+        creates: bool,
+        if_not_exists: bool,
+        closing: Vec<AccessChange>,
+    },
     /// What the catalog alone can do, and a few words on what that was.
     Define { change: Change, outcome: String },
     /// IF EXISTS or IF NOT EXISTS has found nothing to do.

@@ -121,7 +121,11 @@ impl Status {
         });
         let workers: Vec<_> = workers.collect();
         let copies = wanted_copies(&snapshot);
-        let up = workers.iter().filter(|worker| worker.up).map(|worker| worker.name.as_str()).collect();
+        let gives_copies = |worker: &&NodeStatus| {
+            let answer = answers.get(&(worker.name.clone(), worker.address.clone()));
+            answer.is_none_or(|it| it.as_ref().is_some_and(Health::gives_copies))
+        };
+        let up = workers.iter().filter(gives_copies).map(|worker| worker.name.as_str()).collect();
         Self {
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),

@@ -12,8 +12,10 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ballpark_error::Result;
 use bytes::Bytes;
@@ -90,6 +92,17 @@ impl Store {
         named(id, Segment::open(dir.join(KEPT).join(file_name(id))))
     }
 
+    /// When a folder was made, which no copy of its files can carry over. Where the file system does not record that, the
+    /// last change of a file that is written only once stands for it.
+    pub fn made(dir: &Path) -> Option<SystemTime> {
+        dir.metadata().and_then(|it| it.created()).ok().or_else(|| {
+            let file = dir.join(DISK_FILE).metadata().ok()?;
+            Some(
+                UNIX_EPOCH + Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec().try_into().ok()?),
+            )
+        })
+    }
+
     /// Drawn when the folder was first used, so a worker that returns with an empty disk has a new one.
     pub fn disk(&self) -> &str {
         &self.disk
@@ -142,6 +155,10 @@ impl Store {
     pub fn note_unreadable(&self, id: SegmentId) -> bool {
         self.open.invalidate(&id);
         self.unsound.lock().insert(id, Flaw::Unreadable).is_none()
+    }
+
+    pub fn has_unreadable(&self) -> bool {
+        self.unsound.lock().values().any(|flaw| *flaw == Flaw::Unreadable)
     }
 
     /// Keeps a quarantined segment again, if it now passes its checks.

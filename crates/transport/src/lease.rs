@@ -22,15 +22,17 @@ use crate::Request;
 pub(crate) const TERM: Duration = Duration::from_millis(1200);
 
 /// Extends the leases of these tasks. With none, it only asks whether the node is there.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Renew {
     pub tasks: Vec<Uuid>,
+    /// It is sent back, to show that large packets get through both ways.
+    pub padding: Vec<u8>,
 }
 
 impl Request for Renew {
     const METHOD: &'static str = "renew";
     const WORKERS_MAY_ASK: bool = true;
-    type Reply = ();
+    type Reply = Vec<u8>;
 }
 
 /// A task's lease. It ends when it lapses, when the task is cancelled, and when the handler returns.

@@ -14,6 +14,9 @@
 //! sign of life. And waiting is counted in ticks that this process was awake for, so that its own
 //! pause is not blamed on the others.
 //!
+//! A link with a wrong MTU loses only large packets, so it passes pulses and no rows. So when requests have long had no
+//! reply, a pulse is padded. A node that leaves just that one unanswered is silent until it has answered another like it.
+//!
 //! When nothing is awaited, nothing is sent.
 
 use std::collections::HashSet;
@@ -55,6 +58,11 @@ const REDIAL_AFTER: Duration = Duration::from_secs(2);
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// A silent node is probed for this long after anyone last asked about it.
 const PROBE_FOR: Duration = Duration::from_secs(60);
+/// A pulse is padded after so many with no reply to any request between them, and then once in so many.
+const PAD_AFTER: u32 = 6;
+const PAD_EVERY: u32 = 24;
+/// More than a jumbo frame.
+const PADDING_BYTES: usize = 9216;
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds a single broken connection to a node that still answers pulses. Only sent while a reply is due.
@@ -95,6 +103,8 @@ struct State {
     /// A request was dropped and none has been answered since. Hedged tasks end that way, and their
     /// node must still be found out.
     in_doubt: bool,
+    pulses_since_reply: u32,
+    loses_large_packets: bool,
     asked_about: Instant,
     /// When the last request was sent that it has answered. The answer itself may have lain unread for long.
     was_there: Option<Instant>,
@@ -124,6 +134,8 @@ impl Link {
                 awaited: 0,
                 tasks: HashSet::new(),
                 in_doubt: false,
+                pulses_since_reply: 0,
+                loses_large_packets: false,
                 asked_about: Instant::now(),
                 was_there: None,
             }),
@@ -197,8 +209,8 @@ impl Link {
     }
 
     fn note_outcome(&self, sent: Instant, answered: bool) {
-        self.set_silent(!answered);
         let mut state = self.state.lock();
+        self.set_silent(!answered || state.loses_large_packets);
         state.was_there = state.was_there.max(answered.then_some(sent));
     }
 
@@ -222,7 +234,12 @@ impl Link {
                 let sent = Instant::now();
                 next = sent + PULSE_EVERY;
                 let Some(renew) = self.due_pulse() else { break };
-                let answered = self.pulse(renew).await;
+                let is_padded = !renew.padding.is_empty();
+                let outcome = self.pulse(renew).await;
+                if is_padded {
+                    self.state.lock().loses_large_packets = outcome.is_none();
+                }
+                let answered = outcome == Some(true);
                 self.note_outcome(sent, answered);
                 if !answered {
                     self.hang_up();
@@ -236,12 +253,19 @@ impl Link {
         let mut state = self.state.lock();
         let probing = self.silent.load(Relaxed) && state.asked_about.elapsed() < PROBE_FOR;
         let due = std::mem::take(&mut state.in_doubt) || state.awaited > 0 || probing;
-        due.then(|| Renew { tasks: state.tasks.iter().copied().collect() })
+        state.pulses_since_reply = if self.silent.load(Relaxed) {
+            0
+        } else {
+            (state.pulses_since_reply + u32::from(due)) % PAD_EVERY
+        };
+        let is_padded = state.loses_large_packets || state.pulses_since_reply == PAD_AFTER;
+        let padding = if is_padded { PADDING_BYTES } else { 0 };
+        due.then(|| Renew { tasks: state.tasks.iter().copied().collect(), padding: vec![0; padding] })
     }
 
-    /// Whether the node answered.
-    async fn pulse(&self, renew: Renew) -> bool {
-        let Ok(message) = wire::encode(&renew) else { return false };
+    /// Whether the node answered or the connection failed. `None` if neither happened in time.
+    async fn pulse(&self, renew: Renew) -> Option<bool> {
+        let Ok(message) = wire::encode(&renew) else { return Some(false) };
         let channel = self.state.lock().pulses.get_or_insert_with(|| self.dial()).clone();
         let mut reply = pin!(unary(channel, Renew::METHOD, None, message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
@@ -249,7 +273,7 @@ impl Link {
             let received = self.traffic().received;
             tokio::select! {
                 biased;
-                reply = &mut reply => return reply.is_ok(),
+                reply = &mut reply => return Some(reply.is_ok()),
                 () = sleep(TICK) => waited += TICK,
             }
             quiet = if self.traffic().received == received { quiet + TICK } else { Duration::ZERO };
@@ -258,7 +282,7 @@ impl Link {
                 self.silent_ticks.send_replace(());
             }
         }
-        false
+        None
     }
 
     /// Later requests will open new connections. Those under way keep the old ones.
@@ -365,6 +389,9 @@ impl Drop for Awaited<'_> {
         let mut state = self.link.state.lock();
         state.awaited -= 1;
         state.in_doubt = !self.answered;
+        if self.answered {
+            state.pulses_since_reply = 0;
+        }
         if let Some(task) = &self.task {
             state.tasks.remove(task);
         }

@@ -77,7 +77,7 @@ impl Peers {
 
     /// Asks only whether the node is there.
     pub async fn ping(&self, address: &str) -> Result<()> {
-        self.call(address, &Renew { tasks: Vec::new() }).await
+        self.call(address, &Renew::default()).await.map(drop)
     }
 
     /// Whether the node has failed or left a request unanswered, and not been heard from since. It is

@@ -46,7 +46,7 @@ impl Router {
         };
         router.call(move |renew: Renew| {
             leases.renew(&renew.tasks);
-            std::future::ready(Ok(()))
+            std::future::ready(Ok(renew.padding))
         })
     }
 

@@ -29,9 +29,10 @@ use ballpark_error::{Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::{AS_MARKED, SegmentId, Store};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use reqwest::Method;
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,8 +63,8 @@ pub async fn back_up(client: &Client, dir: &Path, has_moved: bool) -> Result<()>
     let earlier = dir.join(LIST_FILE).exists().then(|| read_list(dir)).transpose()?;
     let store = Arc::new(Store::open(dir)?);
     let mut sound = HashSet::new();
-    let (backup, ids) = loop {
-        let backup = list(client).await?;
+    let (backup, failure) = loop {
+        let mut backup = list(client).await?;
         let is_empty =
             backup.views.is_empty() && backup.tables.iter().all(|it| it.definition.name == QUERY_HISTORY);
         if is_empty && client.embedded.is_some() {
@@ -84,15 +85,17 @@ pub async fn back_up(client: &Client, dir: &Path, has_moved: bool) -> Result<()>
             let advice = "give a copy a folder of its own, or add --moved if the cluster itself has moved";
             return Err(Error::user("other_cluster", format!("{} has {what}; {advice}", dir.display())));
         }
-        let ids = all_segment_ids([&backup])?;
         // What a backup that failed has left may be all that fills the disk.
         keep_only(&store, all_segment_ids(earlier.iter().chain([&backup]))?)?;
         let copied = tokio::select! {
-            copied = copy_all(client, backup.snapshot, &ids, &store, &mut sound) => copied,
+            copied = copy_all(client, &backup, &store, &mut sound) => copied,
             never = pin(client, backup.snapshot) => match never {},
         };
         match copied {
-            Ok(()) => break (backup, ids),
+            Ok(unread) => {
+                let failure = leave_out(unread, &mut backup, earlier.as_ref())?;
+                break (backup, failure);
+            }
             // The pin was lost, or the log has gone too far on. Most of what it fetched is in the next one too.
             Err(error) if error.code == "snapshot_gone" => {}
             Err(error) => return Err(error),
@@ -107,10 +110,31 @@ pub async fn back_up(client: &Client, dir: &Path, has_moved: bool) -> Result<()>
     list.persist(dir.join(LIST_FILE)).map_err(|failed| failed.error)?;
     File::open(dir)?.sync_all()?;
 
-    keep_only(&store, ids)?;
+    keep_only(&store, all_segment_ids([&backup])?)?;
     let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
     println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
-    Ok(())
+    failure.map_or(Ok(()), Err)
+}
+
+/// A table that cannot be read must not keep the others from being saved, nor may it lose an earlier backup of its own.
+/// Returns the error to end with, once the rest is written.
+fn leave_out(
+    unread: BTreeMap<String, Error>,
+    backup: &mut Backup,
+    earlier: Option<&Backup>,
+) -> Result<Option<Error>> {
+    let Some(cause) = unread.values().next().cloned() else { return Ok(None) };
+    backup.tables.retain(|table| !unread.contains_key(&table.definition.name));
+    backup.left_out = unread.into_keys().collect();
+    let names = backup.left_out.iter().join(", ");
+    if backup.tables.iter().all(|table| table.segments.is_empty()) {
+        return Err(cause.during(names));
+    }
+    if earlier.is_some_and(|earlier| !backup.left_out.is_subset(&earlier.left_out)) {
+        let advice = "to save the other tables, back up into a new folder";
+        return Err(cause.during(format!("{names} cannot be read, so the earlier backup stays; {advice}")));
+    }
+    Ok(Some(cause.during(format!("the backup lacks {names}"))))
 }
 
 fn all_segment_ids<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Result<Vec<SegmentId>> {
@@ -169,23 +193,33 @@ async fn pin(client: &Client, snapshot: u64) -> Infallible {
 }
 
 /// Adds to those that are known to be `sound` in the folder. The new ones come first, since compaction soon replaces them.
+/// Returns the tables that have a segment which no worker can give.
 async fn copy_all(
     client: &Client,
-    snapshot: u64,
-    ids: &[SegmentId],
+    backup: &Backup,
     store: &Arc<Store>,
     sound: &mut HashSet<SegmentId>,
-) -> Result<()> {
-    let mut ids = Vec::from_iter(ids.iter().copied().filter(|&id| !(sound.contains(&id) && store.keeps(id))));
-    ids.sort_by_cached_key(|&id| store.keeps(id));
-    let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
-    let copy = async |id| copy(client, snapshot, id, store.clone()).await.map(|()| id);
-    let mut copies = stream::iter(ids).map(copy).buffer_unordered(DOWNLOADS_AT_ONCE);
-    while let Some(id) = copies.try_next().await? {
-        sound.insert(id);
+) -> Result<BTreeMap<String, Error>> {
+    let mut due = Vec::new();
+    for table in &backup.tables {
+        due.extend(segment_ids(table)?.into_iter().map(|id| (id, &table.definition.name)));
+    }
+    due.retain(|&(id, _)| !(sound.contains(&id) && store.keeps(id)));
+    due.sort_by_cached_key(|&(id, _)| store.keeps(id));
+    let bar = ProgressBar::new(due.len() as u64).with_finish(ProgressFinish::AndClear);
+    let unread = Mutex::new(BTreeMap::new());
+    let due = due.into_iter().filter(|(_, table)| !unread.lock().contains_key(*table));
+    let copy = async |(id, table)| (id, table, copy(client, backup.snapshot, id, store.clone()).await);
+    let mut copies = stream::iter(due).map(copy).buffer_unordered(DOWNLOADS_AT_ONCE);
+    while let Some((id, table, copied)) = copies.next().await {
+        match copied {
+            Ok(()) => _ = sound.insert(id),
+            Err(error) if error.code == "no_copy" => _ = unread.lock().insert(String::clone(table), error),
+            Err(error) => return Err(error),
+        }
         bar.inc(1);
     }
-    Ok(())
+    Ok(unread.lock().clone())
 }
 
 /// Fetches a segment, unless the folder has a sound copy.
@@ -236,8 +270,12 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         starts,
         cluster,
         snapshot,
+        left_out,
         ..
     } = read_list(dir)?;
+    for name in left_out.iter().filter(|name| names.is_empty() || names.contains(name)) {
+        eprintln!("warning: the backup lacks {}, which could not be read then", super::printable_lines(name));
+    }
     if !without_load_ids && starts.is_empty() && tables.iter().all(|table| table.receipts.is_empty()) {
         let message = "an earlier release's command made this backup without the ids of the loads, so a load that is in it \
                        counts twice if it is sent again; back up again with this release, or add --without-load-ids";
@@ -350,8 +388,16 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         }
         match restore_rows(client, dir, table).await {
             Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => pass_over(),
+            // Nothing has begun that a second run would have to carry on.
+            Err(error) if is_broken(&error) && !names.is_empty() && !is_resumed && are_in.is_empty() => {
+                for note in owed.into_iter().chain([progress]) {
+                    _ = note.end(client).await;
+                }
+                return Err(error.during(&definition.name));
+            }
             rows => {
                 let rows = thousands(rows.map_err(|error| error.during(&definition.name))?);
+                are_in.insert(definition.name.clone());
                 println!("Restored {rows} rows into {}.", super::printable_lines(&definition.name));
                 restore_retention(client, table).await?;
             }
@@ -396,7 +442,14 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
     let asking =
         |restored| ViewsToRestore { views: views.clone(), unread: BTreeSet::new(), restored: Some(restored) };
     let mut tampered = close_views(client, asking(restored.clone())).await?;
-    restored.extend(restore_views(client, views.clone(), admins_views.as_ref(), &held).await?);
+    let mut missing = views.clone();
+    if is_resumed {
+        let made = list(client).await?.views;
+        missing.retain(|name, sql| {
+            made.get(name).is_none_or(|it| Origin::split_from(it).0 != Origin::split_from(sql).0)
+        });
+    }
+    restored.extend(restore_views(client, missing, admins_views.as_ref(), &held).await?);
     for name in held.difference(&restored) {
         client.execute(format!("DROP VIEW IF EXISTS {}", quoted(name))).await?;
     }

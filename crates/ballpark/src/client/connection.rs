@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use arrow_schema::SchemaRef;
 use async_stream::try_stream;
-use ballpark_error::{Error, Result};
+use ballpark_error::{DISK_FAILED, DISK_STUCK, Error, Result};
 use ballpark_transport::Backoff;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -120,7 +120,7 @@ impl Client {
         let repeatable = ballpark_server::only_reads(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
-            let mut backoff = retry_backoff();
+            let (mut backoff, mut moves) = (retry_backoff(), 1..client.coordinators.len());
             loop {
                 let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -162,7 +162,9 @@ impl Client {
                     coordinator.note_failure();
                 }
                 let least_pause = if error.code == "overloaded" { RETRY_AFTER } else { Duration::ZERO };
-                if !repeatable && may_have_begun {
+                if !repeatable && may_have_begun && UNFIT.contains(&&*error.code) && moves.next().is_some() {
+                    (query.resume, last) = (None, None);
+                } else if !repeatable && may_have_begun {
                     Err(may_have_happened(error))?;
                 } else if !error.is_transient() || hopeless {
                     Err(error)?;
@@ -328,7 +330,10 @@ fn retry_backoff() -> Backoff {
 }
 
 /// A coordinator's refusal comes before any work, unless it has one of the first two codes. A proxy's may come after it.
-const IN_DOUBT: [&str; 3] = ["outcome_unknown", "catalog_full", "unreachable"];
+pub(super) const IN_DOUBT: [&str; 3] = ["outcome_unknown", "catalog_full", "unreachable"];
+
+/// A statement that fails with one of these has changed nothing, and another coordinator may well do better.
+const UNFIT: [&str; 3] = ["cut_off", DISK_FAILED, DISK_STUCK];
 
 /// For the failure of a change that has been sent.
 pub(super) fn may_have_happened(error: Error) -> Error {

@@ -80,6 +80,8 @@ pub fn cancel_on_ctrl_c(client: Client, mut updates: Updates, ctrl_c: CtrlC) -> 
                     if is_interrupted {
                         update.notice = Some(notice(update.state).into());
                     }
+                    // A statement that has moved to another coordinator has another id.
+                    cancelling.take_if(|_| query_id.as_ref() != Some(&update.query_id));
                     query_id = Some(update.query_id.clone());
                     yield update;
                 }

@@ -22,7 +22,9 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, may_have_happened, send, unless_refused};
+use super::connection::{
+    Client, Coordinator, IN_DOUBT, OUTAGE, RETRY_PAUSE, may_have_happened, send, unless_refused,
+};
 use super::update::Query;
 
 const BATCHES_AHEAD: usize = 4;
@@ -115,7 +117,7 @@ impl Client {
                     reply => reply.map_err(|error| coordinator.broken(error))?,
                 };
                 match unless_refused(coordinator, reply).await {
-                    Err(error) if error.code == "stopping" => Ok(Err(error)),
+                    Err(error) if error.is_transient() && !IN_DOUBT.contains(&&*error.code) => Ok(Err(error)),
                     reply => {
                         reply?.json::<serde_json::Value>().await.map(Ok).map_err(|it| coordinator.broken(it))
                     }

@@ -32,7 +32,7 @@ pub struct Manifest {
     pub token: String,
     pub tokens: FirstTokens,
     pub copies: u32,
-    /// What a worker that is added begins with.
+    /// What a worker that is added begins with. If it is empty, the flags with which all the others begin.
     #[serde(default)]
     pub worker_flags: Vec<String>,
     pub nodes: Vec<Node>,
@@ -75,7 +75,7 @@ pub struct Node {
     pub port: u16,
     /// More flags for its command, such as `--advertise` with the address of a proxy. Edit freely.
     pub flags: Vec<String>,
-    /// It had left the cluster when that last went down, so it is started only by name.
+    /// It has left the cluster, so it is started only by name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
 }
@@ -101,6 +101,12 @@ impl Node {
 
     pub fn client_address(&self) -> String {
         format!("127.0.0.1:{}", self.port + 1)
+    }
+
+    fn url(&self) -> String {
+        let has_tls = self.flags.iter().any(|flag| flag.starts_with("--tls-certificate"))
+            || std::env::var_os("BALLPARK_TLS_CERTIFICATE").is_some();
+        format!("{}://{}", if has_tls { "https" } else { "http" }, self.client_address())
     }
 }
 
@@ -179,10 +185,7 @@ impl Manifest {
 
     /// Readers see the old text or the new, never a part.
     pub fn write(&mut self) -> Result<()> {
-        self.urls = self
-            .with_role(Role::Coordinator)
-            .map(|node| format!("http://{}", node.client_address()))
-            .collect();
+        self.urls = self.with_role(Role::Coordinator).map(Node::url).collect();
         let text = serde_json::to_vec_pretty(self).map_err(Error::bug)?;
         // Only a cluster that runs can free a full disk.
         let spare = Spare(self.dir.join(SPARE_FILE));
@@ -191,7 +194,7 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> + Clone {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
@@ -213,10 +216,21 @@ impl Manifest {
             pid: 0,
             data_dir,
             port: 0,
-            flags: if role == Role::Worker { self.worker_flags.clone() } else { Vec::new() },
+            flags: if role == Role::Worker { self.flags_for_a_new_worker() } else { Vec::new() },
             retired: false,
         });
         self.nodes.len() - 1
+    }
+
+    /// Earlier releases recorded a `--worker-flag` only with each worker.
+    fn flags_for_a_new_worker(&self) -> Vec<String> {
+        let mut others = self.with_role(Role::Worker).map(|worker| &worker.flags);
+        let first = others.next().filter(|_| self.worker_flags.is_empty());
+        let Some(first) = first else { return self.worker_flags.clone() };
+        let is_common = |(at, flag): &(usize, &String)| {
+            !flag.starts_with("--advertise") && others.clone().all(|its| its.get(*at) == Some(flag))
+        };
+        first.iter().enumerate().take_while(is_common).map(|(_, flag)| flag.clone()).collect()
     }
 
     pub fn credentials(&self) -> PathBuf {

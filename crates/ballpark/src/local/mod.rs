@@ -19,6 +19,7 @@ use ballpark_error::{Error, Result};
 use ballpark_transport::{Credentials, Peers};
 use futures::future::{join_all, try_join_all};
 use serde_json::json;
+use tokio::process::Child;
 use tokio::time::timeout;
 
 use crate::client::Client;
@@ -158,7 +159,7 @@ impl ClusterCommand {
             Self::Add { folder, host } => {
                 let (lock, mut cluster) = (manifest::lock(&folder.dir)?, Manifest::read(&folder.dir)?);
                 let added = cluster.add(Role::Worker, host);
-                launch(lock, &mut cluster, &[added], UP_WITHIN).await?;
+                launch(lock, &mut cluster, &[added], UP_WITHIN, false).await?;
                 println!("{}", cluster.nodes[added].name);
                 Ok(())
             }
@@ -189,16 +190,16 @@ impl Up {
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
         let stopped: Vec<_> =
             (0..cluster.nodes.len()).filter(is_stopped).filter(|&at| !cluster.nodes[at].retired).collect();
-        for Node { name, .. } in cluster.nodes.iter().filter(|node| node.retired) {
-            eprintln!("{name} has left the cluster. `ballpark cluster start` would have it join again.");
-        }
         let unsettled = cluster.moved.is_some().then(|| manifest::text(dir)).transpose()?;
-        if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN).await {
+        if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN, true).await {
             process::stop(&cluster, &stopped.iter().map(|&node| &cluster.nodes[node]).collect::<Vec<_>>())
                 .await?;
             // The next start is a first one again.
             unsettled.map(|text| manifest::put_back(dir, &text)).transpose()?;
             return Err(error);
+        }
+        for Node { name, .. } in cluster.nodes.iter().filter(|node| node.retired) {
+            eprintln!("{name} has left the cluster. `ballpark cluster start` would have it join again.");
         }
         Ok(cluster)
     }
@@ -239,7 +240,7 @@ impl Up {
 }
 
 fn report(cluster: &Manifest) {
-    let workers: Vec<_> = cluster.with_role(Role::Worker).collect();
+    let workers: Vec<_> = cluster.with_role(Role::Worker).filter(|worker| !worker.retired).collect();
     eprintln!("{} workers are up. To use them:", workers.len());
     eprintln!("  export BALLPARK_URL={} BALLPARK_TOKEN={}", cluster.urls.join(","), cluster.token);
     if cluster.copies == 1 || workers.iter().all(|worker| worker.host == workers[0].host) {
@@ -294,11 +295,18 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
     if !process::ended(&cluster, &[&cluster.nodes[node]], DEATH_TAKES).await {
         return Err(Error::user("node_running", format!("{name} is running already")));
     }
-    launch(lock, &mut cluster, &[node], within).await
+    launch(lock, &mut cluster, &[node], within, false).await
 }
 
-/// Starts the nodes, records their processes, and waits until they serve.
-async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
+/// Starts the nodes, records their processes, and waits until they serve. With `unless_retired`, a worker may turn out
+/// to have left the cluster instead.
+async fn launch(
+    lock: File,
+    cluster: &mut Manifest,
+    nodes: &[usize],
+    within: Duration,
+    unless_retired: bool,
+) -> Result<()> {
     let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
     let mut claims = Claims::new(&cluster.dir, ports.collect());
     if let Some(moved) = cluster.moved.take() {
@@ -315,7 +323,7 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
     }
     let spawn = |&node: &usize| {
-        let child = process::spawn(cluster, &cluster.nodes[node])?;
+        let child = process::spawn(cluster, &cluster.nodes[node], unless_retired)?;
         cluster.nodes[node].pid = child.id().unwrap_or_default();
         Ok((node, child))
     };
@@ -331,16 +339,34 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
     spawned?;
     drop(lock);
 
-    let cluster = &*cluster;
-    let ready = |(node, child): (usize, _)| async move {
-        let node = &cluster.nodes[node];
-        timeout(within, process::ready(cluster, node, child)).await.unwrap_or_else(|_| {
+    let left =
+        try_join_all(children.into_iter().map(|(at, child)| serves_or_has_left(cluster, at, child, within)));
+    for at in left.await?.into_iter().flatten() {
+        let _lock = manifest::lock(&cluster.dir)?;
+        *cluster = Manifest::read(&cluster.dir)?;
+        cluster.nodes[at].retired = true;
+        cluster.write()?;
+    }
+    Ok(())
+}
+
+/// Returns the node if it has left.
+async fn serves_or_has_left(
+    cluster: &Manifest,
+    at: usize,
+    child: Child,
+    within: Duration,
+) -> Result<Option<usize>> {
+    let node = &cluster.nodes[at];
+    match timeout(within, process::ready(cluster, node, child)).await {
+        Ok(Err(error)) if error.code == "retired" => Ok(Some(at)),
+        Ok(ready) => ready.map(|()| None),
+        Err(_) => {
             let message =
                 format!("{} runs but does not serve yet. {}", node.name, process::last_words(cluster, node));
             Err(Error::transient("not_ready", message))
-        })
-    };
-    try_join_all(children.into_iter().map(ready)).await.map(drop)
+        }
+    }
 }
 
 /// A copy has its original's keys, and its catalog has that one's addresses. Their nodes must never meet. One that seems only to

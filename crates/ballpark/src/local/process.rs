@@ -19,7 +19,7 @@ use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
 use super::manifest::{Manifest, Node, Role};
-use crate::node::{answers_with_quorum, catalog_access, cores};
+use crate::node::{RETIRED_STATUS, answers_with_quorum, catalog_access, cores};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// How long a node has to end before it is killed.
@@ -100,7 +100,7 @@ pub fn is_stopping(cluster: &Manifest, node: &Node) -> bool {
         || tail().is_ok_and(|log| said(&log, &stopping) > said(&log, r#""starting""#))
 }
 
-pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
+pub fn spawn(cluster: &Manifest, node: &Node, unless_retired: bool) -> Result<Child> {
     let lock = lock_file(cluster, node)?;
     lock.lock()?;
     fs::create_dir_all(cluster.dir.join("logs"))?;
@@ -112,6 +112,9 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     command.args(cluster.arguments(node)).process_group(0);
     if node.role == Role::Coordinator && is_new(cluster) {
         command.env("BALLPARK_NEW_CLUSTER", "true");
+    }
+    if unless_retired {
+        command.env("BALLPARK_UNLESS_RETIRED", "true");
     }
     if cluster.nodes.len() > cores() {
         // Huge pages would nearly treble what each of a great many idle workers holds.
@@ -136,7 +139,8 @@ pub async fn ready(cluster: &Manifest, node: &Node, mut child: Child) -> Result<
         return Ok(());
     }
     let (name, status) = (&node.name, child.wait().await?);
-    Err(Error::user("node_failed", format!("{name} did not start ({status}). {}", last_words(cluster, node))))
+    let code = if status.code() == Some(RETIRED_STATUS.into()) { "retired" } else { "node_failed" };
+    Err(Error::user(code, format!("{name} did not start ({status}). {}", last_words(cluster, node))))
 }
 
 pub fn last_words(cluster: &Manifest, node: &Node) -> String {

@@ -29,6 +29,9 @@ pub use credentials::{CredentialsCommand, FirstTokens, catalog_access};
 pub use member::{MemberCommand, answers_with_quorum};
 pub use worker::WorkerCommand;
 
+/// The exit status of a node that ends because it has been retired.
+pub const RETIRED_STATUS: u8 = 3;
+
 /// A coordinator's queue of connections must hold a whole cluster's workers, starting at once.
 const BACKLOG: u32 = 4096;
 

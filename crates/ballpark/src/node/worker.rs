@@ -47,6 +47,9 @@ pub struct WorkerCommand {
     /// MiB for all shuffled joins together. What does not fit spills or waits [default: 1/4 of the machine's]
     #[arg(long, env = "BALLPARK_SHUFFLE_MEMORY")]
     shuffle_memory: Option<usize>,
+    /// If this worker has left the cluster, end instead of joining as a new one. It is for `ballpark cluster up`
+    #[arg(long, env = "BALLPARK_UNLESS_RETIRED", hide = true)]
+    unless_retired: bool,
 }
 
 impl WorkerCommand {
@@ -65,7 +68,18 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, memory, host, join, cache_dir, threads, crowded, shuffle_memory } = self;
+        let Self {
+            node,
+            addresses,
+            memory,
+            host,
+            join,
+            cache_dir,
+            threads,
+            crowded,
+            shuffle_memory,
+            unless_retired,
+        } = self;
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
@@ -81,6 +95,7 @@ impl WorkerCommand {
             is_crowded: crowded,
             exact_limits: memory.exact_limits(),
             shuffle_memory: shuffle_memory.map(|mib| mib << 20),
+            unless_retired,
         };
         let worker = WorkerNode::open(options, &credentials)?;
 

@@ -93,6 +93,10 @@ pub(crate) async fn download_through(disk: &Arc<Disk>, peers: &Peers, located: &
     download_from(peers, located.id, ranked(peers, located), Duration::ZERO, Some(disk)).await
 }
 
+pub(super) fn is_large(file_bytes: usize) -> bool {
+    file_bytes > ballpark_memory::total() / SHARE_OF_MEMORY
+}
+
 /// Each holder has `patience` for a copy that is on its way to it.
 pub(super) async fn download_from(
     peers: &Peers,
@@ -123,9 +127,7 @@ async fn attempt(
         let request = ReadPiece { id, offset, distrust, patience };
         let piece = first_reply(peers, holders, &request, patience.max(HEDGE_AFTER)).await;
         let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
-        if let Some(disk) =
-            spill.filter(|_| offset == 0 && piece.of > ballpark_memory::total() / SHARE_OF_MEMORY)
-        {
+        if let Some(disk) = spill.filter(|_| offset == 0 && is_large(piece.of)) {
             let dir = disk.dir.clone();
             let made = disk.unless_stuck(blocking(move || Ok(tempfile::tempfile_in(dir)?))).await?;
             file = Some(Arc::new(made));

@@ -97,6 +97,10 @@ impl WorkerNode {
         if kept.choose(&mut rand::rng()).is_some_and(|copy| !is_readable(copy.id)) {
             kept.retain(|copy| is_readable(copy.id));
         }
+        // With no files at all, nothing shows that a fault has passed.
+        if !kept.is_empty() || self.store.has_unreadable() {
+            self.disk.note_whether_it_gives_copies(!kept.is_empty());
+        }
         Ok(kept)
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Snapshot, Stored};
+use ballpark_catalog::{Snapshot, Stored, Table};
 use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use ballpark_transport::{Peers, Request};
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::fetch::is_large;
 use super::{Located, download_through};
 use crate::Coordinator;
 
@@ -138,10 +139,20 @@ async fn ask(
 }
 
 impl Coordinator {
-    pub fn pin(&self, snapshot: &Snapshot) -> PinnedSnapshot {
+    pub async fn pin(&self, snapshot: &Snapshot) -> PinnedSnapshot {
         let (pins, version) = (self.whereabouts.pins.clone(), snapshot.version);
         *pins.lock().entry(version).or_default() += 1;
-        PinnedSnapshot { pins, version }
+        let pinned = PinnedSnapshot { pins, version };
+        self.leave_note().await;
+        pinned
+    }
+
+    /// For a reader of a table's files, which cannot be told to move once it has begun.
+    pub async fn require_fit_to_read(&self, table: &Table) -> Result<()> {
+        if table.segments.iter().any(|stored| is_large(stored.info.bytes as usize)) {
+            self.disk_fault().await.map_or(Ok(()), Err)?;
+        }
+        self.require_not_cut_off_from(table).await
     }
 
     /// For a query that is held up. It waits out an outage, but files that have been removed will never come back.

@@ -106,6 +106,7 @@ impl Coordinator {
         let removed = self.rewrite(&mut own, &plan.table, &self.catalog.known()).await?;
         let rows = removed.iter().map(|id| own.matches[id]).sum();
         draft.correct(plan.table.id, &plan.becomes, own.delivery.hand_over(0), &removed);
+        self.leave_note().await;
         Ok(rows)
     }
 

@@ -244,6 +244,14 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.parcels.lock().push(Parcel { partition: info.partition, segments, holders, inputs: Vec::new() });
     }
 
+    /// The same for any segments that are not in the catalog yet.
+    pub fn adopt_placed(&self, segments: &[Placed], snapshot: &Snapshot) {
+        let stored = snapshot.stored(segments).into_iter();
+        for alike in stored.into_group_map_by(|it| (it.info.partition, it.holders.clone())).into_values() {
+            self.adopt(&alike, snapshot);
+        }
+    }
+
     /// Which of these a build has kept apart.
     pub fn apart_among(&self, placed: &[Placed]) -> Vec<SegmentId> {
         let apart = self.apart.lock();

@@ -145,7 +145,7 @@ impl Coordinator {
         let rows: u64 = shares.iter().map(|(_, share)| share.rows()).sum();
         let patience = Duration::from_secs(rows / holders.len().max(1) as u64 / ROWS_WORTH_A_SECOND);
         tokio::select! {
-            built = build(shares, table, snapshot.partitions, delivery) => built,
+            built = build(shares, table, snapshot.partitions, &self.address, delivery) => built,
             // Builders would wait for its spools far longer than it takes to make them again.
             error = self.first_loss(&holders, lease, patience) => Err(error),
         }
@@ -175,6 +175,7 @@ async fn build(
     shares: Shares,
     table: &Definition,
     partitions: u32,
+    relay: &str,
     delivery: &Delivery<'_, Coordinator>,
 ) -> Result<()> {
     let rows: u64 = shares.iter().map(|(_, share)| share.rows()).sum();
@@ -182,6 +183,6 @@ async fn build(
     let shares = shares.into_iter().map(|(partition, share)| (partition.filter(|_| !is_small), share));
     let partitions = shares.into_group_map().into_iter();
     delivery
-        .build_partitions(partitions.map(|(at, shares)| (at, SpooledRows::builds(shares))).collect())
+        .build_partitions(partitions.map(|(at, shares)| (at, SpooledRows::builds(shares, relay))).collect())
         .await
 }

@@ -56,6 +56,7 @@ pub(crate) use self::route::{own_strings, small_load_rows};
 pub(crate) use self::select::Destination;
 pub(crate) use self::spool::{from_ipc, to_ipc};
 use self::turns::{Turn, Turns};
+use crate::transaction::OpenDrafts;
 use crate::{Caller, Cancellation, Coordinator};
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
@@ -95,6 +96,7 @@ pub(crate) struct Loads {
     pub spooler: Arc<Spooler>,
     places: Places,
     pub uncommitted: Uncommitted,
+    pub drafts: OpenDrafts,
 }
 
 impl Loads {
@@ -107,11 +109,13 @@ impl Loads {
             spooler,
             places,
             uncommitted: Uncommitted::default(),
+            drafts: OpenDrafts::default(),
         }
     }
 }
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    let router = spool::relay_routes(router, coordinator);
     spool::routes(router, &coordinator.loads.spooler.spools, &coordinator.disk)
 }
 

@@ -41,7 +41,9 @@ impl Coordinator {
         }
         if count > 0 {
             draft.add(id, &table, added, &[]);
+            self.loads.drafts.add(draft);
         }
+        self.leave_note().await;
         Ok((id, count))
     }
 

@@ -1,7 +1,8 @@
 //! A load's rows on the disk of the node that routed them, from when they are routed until their segments are safe.
 //!
 //! A spool is a file with no name, so a load that ends in any way, a crash included, leaves nothing. It is
-//! never synced: until the commit, the client or the store still has the rows. Builders read it over the network.
+//! never synced: until the commit, the client or the store still has the rows. Builders read it over the network:
+//! from the node that has it, or through their coordinator if they are cut off from that node.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::build::{MOST_BUDGET_MIB, memory_mib};
+use crate::Coordinator;
 use crate::copies::{blocking, with};
 use crate::disk::Disk;
 
@@ -172,7 +174,7 @@ impl Offered {
                 }
             }
             reads.shrink_to_fit();
-            (partition, SpooledRows(reads))
+            (partition, SpooledRows { reads, relay: None })
         })
     }
 }
@@ -185,7 +187,11 @@ impl Drop for Offered {
 
 /// What a builder needs to know to read one partition's rows: which requests to send, and to whom.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct SpooledRows(Vec<Read>);
+pub(crate) struct SpooledRows {
+    reads: Vec<Read>,
+    /// The address of the coordinator that has had other nodes spool them.
+    relay: Option<String>,
+}
 
 /// It names pieces by their numbers, since a coordinator could not hold where each piece of a large import lies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -198,15 +204,15 @@ struct Read {
 
 impl SpooledRows {
     pub(super) fn addresses(&self) -> impl Iterator<Item = &String> {
-        self.0.iter().map(|read| &read.address)
+        self.reads.iter().map(|read| &read.address)
     }
 
     pub fn rows(&self) -> u64 {
-        self.0.iter().map(|read| read.rows).sum()
+        self.reads.iter().map(|read| read.rows).sum()
     }
 
     pub fn decoded_bytes(&self) -> u64 {
-        self.0.iter().map(|read| read.decoded_bytes).sum()
+        self.reads.iter().map(|read| read.decoded_bytes).sum()
     }
 
     /// The same rows, in order, in about so many parts of one size, as far as there are reads.
@@ -217,22 +223,27 @@ impl SpooledRows {
             bytes += read.decoded_bytes;
             bytes / each > part
         };
-        self.0.split_inclusive(ends_part).map(|reads| Self(reads.into()))
+        self.reads
+            .split_inclusive(ends_part)
+            .map(|reads| Self { reads: reads.into(), relay: self.relay.clone() })
     }
 
     /// One partition's shares of many spools, as builds of which a worker has room for two. One reads while another computes.
-    pub(super) fn builds(shares: Vec<Self>) -> Vec<Self> {
-        let all = Self(shares.into_iter().flat_map(|share| share.0).collect());
+    pub(super) fn builds(shares: Vec<Self>, relay: &str) -> Vec<Self> {
+        let all = Self {
+            reads: shares.into_iter().flat_map(|share| share.reads).collect(),
+            relay: Some(relay.into()),
+        };
         let builds = memory_mib(all.rows(), all.decoded_bytes()).div_ceil(u64::from(MOST_BUDGET_MIB / 2));
         all.parts(builds.max(1) as usize).collect()
     }
 
     /// Each builder begins at another place, or all of them would ask the same few nodes at once.
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
-        let (mut reads, first) = (self.0.clone(), rand::random_range(0..=self.0.len()));
+        let (mut reads, first) = (self.reads.clone(), rand::random_range(0..=self.reads.len()));
         reads.rotate_left(first);
         let reads = stream::iter(reads).map(|Read { address, request, .. }| async move {
-            let pieces = peers.call(&address, &request).await?;
+            let pieces = self.fetch(peers, address, request).await?;
             let decode = move || pieces.iter().map(|piece| from_ipc(piece)).collect::<Result<Vec<_>>>();
             Ok::<_, Error>(blocking(decode).await?.concat())
         });
@@ -243,6 +254,19 @@ impl SpooledRows {
             rows if rows == self.rows() => Ok(batches),
             rows => Err(Error::bug(format!("read {rows} of {} spooled rows", self.rows()))),
         }
+    }
+
+    async fn fetch(&self, peers: &Peers, holder: String, request: ReadSpool) -> Result<Vec<Bytes>> {
+        let Some(relay) = self.relay.as_ref().filter(|relay| **relay != holder) else {
+            return peers.call(&holder, &request).await;
+        };
+        if !peers.is_silent(&holder) {
+            match peers.call(&holder, &request).await {
+                Err(error) if error.code == "unreachable" => {}
+                outcome => return outcome,
+            }
+        }
+        peers.call(relay, &RelaySpool { holder, request }).await
     }
 }
 
@@ -263,6 +287,28 @@ impl Request for ReadSpool {
     const METHOD: &'static str = "read_spool";
     const WORKERS_MAY_ASK: bool = true;
     type Reply = Vec<Bytes>;
+}
+
+/// Read this for me, from the worker at this address.
+#[derive(Serialize, Deserialize)]
+struct RelaySpool {
+    holder: String,
+    request: ReadSpool,
+}
+
+impl Request for RelaySpool {
+    const METHOD: &'static str = "relay_spool";
+    const WORKERS_MAY_ASK: bool = true;
+    type Reply = Vec<Bytes>;
+}
+
+pub(super) fn relay_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, RelaySpool { holder, request }| async move {
+        if coordinator.catalog.known().workers.values().all(|worker| worker.address != holder) {
+            return Err(Error::transient("unreachable", format!("there is no worker at {holder}")));
+        }
+        coordinator.peers.call(&holder, &request).await
+    }))
 }
 
 pub(super) fn routes(router: Router, spools: &Arc<Spools>, disk: &Arc<Disk>) -> Router {

@@ -3,7 +3,7 @@
 //! Each worker takes some of the segments that it holds, a block at a time, and spools the projection's rows. It needs
 //! memory for a few blocks, and no partner's row is read unless it is wanted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
@@ -159,7 +159,7 @@ impl Coordinator {
             Some(taken).filter(|taken| !taken.is_empty())
         };
 
-        let shares = Mutex::new(Shares::new());
+        let (shares, failed) = (Mutex::new(Shares::new()), Mutex::new(HashSet::new()));
         let failure = Mutex::new(Error::transient("unreachable", "no holder of a segment answers"));
         let work = async |worker: &Worker| {
             while let Some(taken) = take(&held[&worker.name]) {
@@ -172,6 +172,7 @@ impl Coordinator {
                     Ok(more) => shares.lock().extend(more),
                     Err(error) if error.is_transient() => {
                         taken.into_iter().for_each(|at| is_taken.lock()[at] = false);
+                        failed.lock().insert(worker.name.clone());
                         *failure.lock() = error;
                         break;
                     }
@@ -182,8 +183,12 @@ impl Coordinator {
         };
         for _ in 0..ATTEMPTS {
             let holders = held.keys().filter_map(|&name| snapshot.workers.get(name));
-            let holders = holders.filter(|worker| !self.is_silent(worker)).collect_vec();
-            try_join_all(holders.repeat(ORDERS_AT_ONCE).into_iter().map(&work).collect_vec()).await?;
+            let holders = holders.filter(|worker| !self.is_silent(worker));
+            // One that has failed may be cut off from the partners, and is given only what the others leave.
+            let (last, first): (Vec<_>, _) = holders.partition(|worker| failed.lock().contains(&worker.name));
+            for holders in [first, last] {
+                try_join_all(holders.repeat(ORDERS_AT_ONCE).into_iter().map(&work).collect_vec()).await?;
+            }
             if !is_taken.lock().contains(&false) {
                 return Ok(shares.into_inner());
             }

@@ -286,6 +286,7 @@ impl Coordinator {
         };
 
         admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
+        self.leave_note_soon();
         let task = tokio::spawn(run.finish(query, timeout, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((admitted, AbortOnDropHandle::new(task))))
     }
@@ -311,6 +312,7 @@ impl Coordinator {
                     "a change cannot be resumed; look whether it took effect",
                 ));
             }
+            self.require_disk_for(&statement).await?;
             self.prepare(statement, snapshot, cancellation, caller)
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{AccessChange, Change, Definition, NO_TABLE, require_table_name};
-use ballpark_error::{Error, Result};
+use ballpark_error::{DISK_FAILED, DISK_STUCK, Error, Result};
 use ballpark_exact::checked_pieces;
 use ballpark_plan::{CorrectionPlan, ExactPlan, Statement, Write};
 use futures::{StreamExt, stream};
@@ -51,7 +51,25 @@ impl Coordinator {
                 let advice = "this may have taken effect, so look before you run it on another";
                 Err(Error::transient("outcome_unknown", self.cut_off(advice).message))
             }
+            Err(error)
+                if [DISK_FAILED, DISK_STUCK].contains(&&*error.code) && cancellation.is_committing() =>
+            {
+                Err(with_advice(Error::transient("outcome_unknown", error.message)))
+            }
+            Err(error) if error.is_transient() && !cancellation.is_committing() => {
+                Err(self.disk.fault(Duration::ZERO).await.unwrap_or(with_advice(error)))
+            }
             outcome => outcome.map_err(with_advice),
+        }
+    }
+
+    /// New rows pass through the disk. Any client takes a refusal to another coordinator, if it comes before the first update.
+    pub(super) async fn require_disk_for(&self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::Write(write) if matches!(**write, Write::Append { .. }) => {
+                self.disk.require_well().await
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -177,7 +195,7 @@ impl Run {
                     _ => format!("altered {}", plan.becomes.name),
                 })
             }
-            Write::Append { table, rows, creates, closing } => {
+            Write::Append { table, rows, creates, if_not_exists, closing } => {
                 if let Some(draft) = draft {
                     draft.note_sources(rows.inputs.iter().map(|input| &input.table), &self.snapshot);
                 }
@@ -203,6 +221,9 @@ impl Run {
                     }
                 };
                 let loaded = unless_overdue(timeout, self.urgent.age(), cancellation, storing).await?;
+                if let Some(draft) = draft.filter(|_| *if_not_exists) {
+                    draft.let_yield(&table.name);
+                }
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),

@@ -1,7 +1,7 @@
 //! What a transaction has added and not yet committed. Nothing here does any I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ballpark_catalog::{AccessChange, Change, Definition, PUBLIC, Placed, Provenance, Snapshot, View};
 use ballpark_error::{Error, Result};
@@ -15,6 +15,23 @@ use crate::load::Spared;
 /// Its clones are the same draft.
 #[derive(Clone, Default)]
 pub struct Draft(Arc<Mutex<State>>);
+
+/// Those that have been given rows.
+#[derive(Default)]
+pub(crate) struct OpenDrafts(Mutex<Vec<Weak<Mutex<State>>>>);
+
+impl OpenDrafts {
+    pub fn add(&self, draft: &Draft) {
+        let (mut open, draft) = (self.0.lock(), Arc::downgrade(&draft.0));
+        open.retain(|it| it.strong_count() > 0 && !it.ptr_eq(&draft));
+        open.push(draft);
+    }
+
+    pub fn list(&self) -> Vec<Draft> {
+        let open = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        open.into_iter().map(Draft).filter(|draft| !draft.is_empty()).collect()
+    }
+}
 
 #[derive(Default)]
 struct State {
@@ -48,6 +65,8 @@ struct Written {
     is_new: bool,
     /// It was made with IF NOT EXISTS and has only been added to, so one like it that somebody else makes will do as well.
     yields: bool,
+    /// The segments that it was made with, and their digest. If it yields, they are not added.
+    first_rows: (Vec<SegmentId>, u128),
     load_id: String,
     segments: Vec<Placed>,
     digest: u128,
@@ -112,6 +131,14 @@ impl Draft {
         self.0.lock().tables.push(Written { is_new: true, yields: if_not_exists, ..Written::new(id, table) });
     }
 
+    /// Of one that CREATE TABLE IF NOT EXISTS .. AS has just made.
+    pub(crate) fn let_yield(&self, name: &str) {
+        for made in self.0.lock().tables.iter_mut().filter(|it| it.is_new && it.table.name == name) {
+            made.yields = true;
+            made.first_rows = (made.segments.iter().map(|it| it.info.id).collect(), made.digest);
+        }
+    }
+
     /// Of one that it has made.
     pub(crate) fn drop_table(&self, id: u64) {
         self.0.lock().tables.retain(|it| it.id != id);
@@ -129,6 +156,9 @@ impl Draft {
         let mut state = self.0.lock();
         state.spared.push(added.spared);
         let written = state.written(id, table);
+        // Its first rows could no longer be told from the rest. And another's table might be open to more readers.
+        written.yields &=
+            !removed.iter().any(|id| written.first_rows.0.contains(id)) && written.closing.is_empty();
         written.segments.retain(|it| !removed.contains(&it.info.id));
         written.segments.extend(added.segments);
         written.digest = written.digest.wrapping_add(added.digest);
@@ -160,7 +190,11 @@ impl Draft {
         while let Some(name) = names.pop() {
             names.extend(views.extract_if(.., |(_, view)| may_name(view, name)).map(|(name, _)| name));
             let readers = planned_on.access.readers_of(name).iter().cloned();
-            self.0.lock().sources.entry(name.clone()).or_default().extend(readers);
+            let mut state = self.0.lock();
+            state.sources.entry(name.clone()).or_default().extend(readers);
+            for copied in state.tables.iter_mut().filter(|it| it.table.name == *name) {
+                copied.yields &= copied.first_rows.0.is_empty();
+            }
         }
     }
 
@@ -174,6 +208,21 @@ impl Draft {
                 format!("the view {name} has come to mean other columns"),
             ))),
             None => Ok(()),
+        }
+    }
+
+    /// Those that it has made or added to, with their ids.
+    pub(super) fn tables(&self) -> Vec<(u64, Definition)> {
+        self.0.lock().tables.iter().map(|it| (it.id, it.table.clone())).collect()
+    }
+
+    /// Of those segments that it still has.
+    pub(super) fn note_copies(&self, placed: Vec<Placed>) {
+        let mut copies = BTreeMap::from_iter(placed.into_iter().map(|it| (it.info.id, it.copies)));
+        for own in self.0.lock().tables.iter_mut().flat_map(|it| &mut it.segments) {
+            if let Some(copies) = copies.remove(&own.info.id) {
+                own.copies = copies;
+            }
         }
     }
 
@@ -246,12 +295,13 @@ impl State {
 
 impl Written {
     fn new(id: u64, table: Definition) -> Self {
-        let (is_new, yields, segments, digest, closing, readers) = Default::default();
+        let (is_new, yields, first_rows, segments, digest, closing, readers) = Default::default();
         Self {
             id,
             table,
             is_new,
             yields,
+            first_rows,
             load_id: uuid::Uuid::new_v4().to_string(),
             segments,
             digest,
@@ -265,6 +315,9 @@ impl Written {
         let alike = shared.tables.get(name).filter(|it| it.definition() == self.table);
         if let Some(theirs) = alike.filter(|_| self.yields) {
             (self.id, self.is_new, self.yields) = (theirs.id, false, false);
+            let (first, digest) = std::mem::take(&mut self.first_rows);
+            self.segments.retain(|it| !first.contains(&it.info.id));
+            (self.digest, self.closing, self.readers) = (self.digest.wrapping_sub(digest), Vec::new(), None);
         }
         if self.is_new {
             shared.require_unused(name).map_err(overtaken)?;

@@ -9,6 +9,7 @@
 //! counted, and is made at the commit.
 
 mod draft;
+mod repair;
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,10 +18,9 @@ use std::time::Duration;
 use ballpark_catalog::{Change, Refresh, Setting, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Statement, Write};
-use itertools::Itertools;
 
 pub use self::draft::Draft;
-pub(crate) use self::draft::{Added, Deferred};
+pub(crate) use self::draft::{Added, Deferred, OpenDrafts};
 use crate::correct::Besides;
 use crate::load::Delivery;
 use crate::query::unless_overdue;
@@ -180,11 +180,7 @@ impl Coordinator {
         for change in &mut changes {
             let Change::Load { table, segments, refreshes: carried, .. } = change else { continue };
             let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
-            let stored = snapshot.stored(segments).into_iter();
-            for alike in stored.into_group_map_by(|it| (it.info.partition, it.holders.clone())).into_values()
-            {
-                delivery.adopt(&alike, snapshot);
-            }
+            delivery.adopt_placed(segments, snapshot);
             *segments = delivery.confirm(snapshot).await?;
             *carried = std::mem::take(&mut refreshes).to_vec();
         }

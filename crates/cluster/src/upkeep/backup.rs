@@ -37,6 +37,9 @@ pub struct Backup {
     #[serde(default)]
     pub folders: BTreeSet<String>,
     pub tables: Vec<BackedUpTable>,
+    /// The tables that it lacks, since some of their rows had no copy in reach.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left_out: BTreeSet<String>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
     pub admins_views: Option<BTreeSet<String>>,
@@ -316,6 +319,7 @@ impl Coordinator {
             folders: BTreeSet::new(),
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
+            left_out: BTreeSet::new(),
             views: snapshot
                 .views
                 .iter()

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::{Snapshot, Stored, Worker};
+use ballpark_catalog::{History, Snapshot, Stored, Worker};
 use ballpark_storage::SegmentId;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::repair::{LEAST_CHARGE_BYTES, MENDS_AT_ONCE};
+use super::survey::Survey;
 use super::{Steward, UpkeepStatus};
 use crate::Located;
 use crate::copies::{Fleet, Keep, home_partition};
@@ -101,6 +102,15 @@ impl<F: Fleet> Steward<'_, F> {
             seen.note_spare(id, self.fleet.now());
         }
     }
+}
+
+/// Whether the worker had one of these segments that no answering worker has.
+pub(super) fn may_have_last_copy(worker: &String, history: &History, survey: &Survey) -> bool {
+    let spares = survey.spares();
+    history.departed().filter(|(id, _)| !spares.contains_key(id)).any(|(id, last)| {
+        let was_seen = survey.workers.get(worker).is_some_and(|seen| seen.unlisted.contains_key(&id));
+        in_a_table(id, last, history.latest()).is_some_and(|(_, it)| was_seen || it.holders.contains(worker))
+    })
 }
 
 /// The present name of the table that had the segment `then`, and the segment.

@@ -8,9 +8,10 @@
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
 //! - `readers`: which snapshots it, and the log's checkpoints, must spare.
+//! - `notes`: what a coordinator is using, when it cannot be asked.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
-//! One coordinator does all this: the first by name that has a sound disk and can reach the catalog and the workers. That only saves
+//! One coordinator does all this: the `leader`, which is the best placed of those that can reach the catalog. That only saves
 //! effort. There is no lease, and any number may believe that they lead, because every step is either
 //! harmless, like making a copy, or is checked where it lands: by the catalog's rules, or by the worker's
 //! custody of its files. A leader remembers nothing that its successor needs.
@@ -19,6 +20,8 @@ mod backup;
 mod compact;
 mod departed;
 mod grow;
+mod leader;
+mod notes;
 mod readers;
 mod repair;
 mod room;
@@ -27,26 +30,26 @@ mod sweep;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::Result;
 use ballpark_storage::SegmentId;
-use ballpark_transport::{Request, Router};
-use futures::future::join_all;
+use ballpark_transport::Router;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 pub use self::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
+use self::leader::Handicap;
+use self::notes::Notes;
+pub(crate) use self::notes::worker_routes;
 use self::readers::Readers;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
-use crate::copies::{Fleet, with};
+use crate::copies::Fleet;
 use crate::correct::NewestDays;
-use crate::health::not_at_its_address;
 use crate::load::Uncommitted;
-use crate::reachability::Verdict;
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -80,12 +83,15 @@ pub(crate) struct Upkeep {
     options: UpkeepOptions,
     /// `None` unless it leads.
     status: Mutex<Option<UpkeepStatus>>,
+    handicap: Mutex<Handicap>,
     readers: Mutex<Readers>,
+    notes: Notes,
 }
 
 impl Upkeep {
     pub fn new(options: UpkeepOptions) -> Self {
-        Self { options, status: Mutex::default(), readers: Mutex::default() }
+        let (status, handicap, readers, notes) = Default::default();
+        Self { options, status, handicap, readers, notes }
     }
 
     pub fn leads(&self) -> bool {
@@ -112,89 +118,11 @@ impl<'a, F: Fleet> Steward<'a, F> {
     }
 }
 
-/// Fails unless the coordinator of this name could lead, and gives its status if it does.
-#[derive(Serialize, Deserialize)]
-struct AskLeader(String);
-
-impl Request for AskLeader {
-    const METHOD: &'static str = "ask_leader";
-    type Reply = Option<UpkeepStatus>;
-}
-
-#[derive(Serialize, Deserialize)]
-struct AskInUse;
-
-impl Request for AskInUse {
-    const METHOD: &'static str = "ask_in_use";
-    type Reply = InUse;
-}
-
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router
-        .call(with(coordinator, |coordinator, AskLeader(name)| async move {
-            if name != coordinator.name {
-                return Err(not_at_its_address(&name));
-            }
-            if !coordinator.has_caught_up() {
-                return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
-            }
-            // Retentions and projections run exact queries, which need the disk.
-            coordinator.disk_fault().await.map_or(Ok(()), Err)?;
-            let workers = coordinator.catalog.latest().await?.workers.clone();
-            let silent = workers.values().filter(|worker| coordinator.is_silent(worker)).count();
-            if 2 * silent > workers.len() && coordinator.verdict().await != Verdict::Stay {
-                return Err(coordinator.cut_off("that one should lead"));
-            }
-            Ok(coordinator.upkeep.status.lock().clone())
-        }))
-        .call(with(coordinator, |coordinator, AskInUse| async move { Ok(coordinator.in_use_here()) }))
+    notes::routes(leader::routes(router, coordinator), coordinator)
 }
 
 impl Coordinator {
-    /// `None` while no coordinator leads.
-    pub async fn upkeep_status(&self) -> Option<UpkeepStatus> {
-        let own = self.upkeep.status.lock().clone();
-        if own.is_some() { own } else { self.ask_seniors().await.flatten() }
-    }
-
-    /// Leads whenever no senior coordinator can.
-    pub(crate) async fn keep_up(&self) {
-        loop {
-            while self.catalog.has_renounced() || self.ask_seniors().await.is_some() {
-                sleep(TICK).await;
-            }
-            tracing::info!("leading upkeep");
-            let outranked = async {
-                while !self.catalog.has_renounced() && self.ask_seniors().await.is_none() {
-                    sleep(TICK).await;
-                }
-            };
-            tokio::select! {
-                () = self.lead() => {}
-                () = outranked => tracing::info!("no longer leading upkeep"),
-            }
-            *self.upkeep.status.lock() = None;
-        }
-    }
-
-    /// The reply of the first coordinator, among those named before this one, that could lead. All others rank before
-    /// one whose disk is at fault.
-    async fn ask_seniors(&self) -> Option<Option<UpkeepStatus>> {
-        let coordinators = self.catalog.known().coordinators.clone();
-        let has_juniors = coordinators.keys().any(|name| *name > self.name);
-        let ranks_last = has_juniors && self.disk_fault().await.is_some();
-        for (name, address) in coordinators.iter() {
-            if (ranks_last || *name < self.name)
-                && *address != self.address
-                && !self.peers.is_silent(address)
-                && let Ok(status) = self.peers.call(address, &AskLeader(name.clone())).await
-            {
-                return Some(status);
-            }
-        }
-        None
-    }
-
     /// The duties run side by side, so that a long compaction never holds up a repair.
     async fn lead(&self) {
         let steward = Steward::new(self, &self.loads.uncommitted, self.upkeep.options);
@@ -231,29 +159,6 @@ impl Coordinator {
             repeat("retention", 5 * TICK, || self.expire(&newest_days)),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
-    }
-
-    /// What the coordinators are using, or have lately been reading. One that does not answer may lose a load.
-    pub(crate) async fn in_use(&self) -> InUse {
-        let snapshot = self.catalog.known();
-        let ask = async |(name, address): (&String, &String)| match *name == self.name {
-            true => Some(self.in_use_here()),
-            false => self.peers.call(address, &AskInUse).await.ok(),
-        };
-        let replies = join_all(snapshot.coordinators.iter().map(ask)).await;
-        let said = replies.iter().map(|reply| reply.as_ref().map(|its| its.oldest_snapshot));
-        let said = snapshot.coordinators.keys().zip(said);
-        let oldest_snapshot = self.upkeep.readers.lock().oldest(said, self.history, Instant::now());
-        let remembered = InUse { oldest_snapshot, ..InUse::default() };
-        replies.into_iter().flatten().fold(self.in_use_here(), InUse::and).and(remembered)
-    }
-
-    fn in_use_here(&self) -> InUse {
-        let oldest = [self.queries.oldest_snapshot(), self.whereabouts.oldest_pinned()];
-        InUse {
-            uncommitted: self.loads.uncommitted.list(),
-            oldest_snapshot: oldest.into_iter().flatten().min(),
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which snapshots are being read, on any coordinator. Neither their place in the log nor their files may go.
 //!
 //! A reader is remembered for a while after it was last seen. Its client may be on its way to another coordinator, or
-//! its own may only be paused. That has a limit, or one that is lost would keep the disks full.
+//! its own may only be paused. After that, only the [`notes`](super::notes) of a silent coordinator keep its files.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

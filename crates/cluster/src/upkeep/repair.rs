@@ -22,6 +22,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 
+use super::departed::may_have_last_copy;
 use super::room::Claims;
 use super::survey::{Sighting, Survey};
 use super::{Steward, UpkeepStatus};
@@ -294,7 +295,8 @@ impl<F: Fleet> Steward<'_, F> {
 
     /// A retiring worker stays until its files have been swept, which waits for their new copies to be seen
     /// in place. Until then it may turn out to have the last one. Segments that have left their tables are not moved, so
-    /// it also stays for as long as history has those: an undo or an older snapshot may need them.
+    /// it also stays for as long as history has those: an undo or an older snapshot may need them. One that is away may only be
+    /// paused or cut off, so it leaves sooner only if others have them too.
     async fn dismiss_retired(&self) -> Result<()> {
         let (snapshot, history) = (self.fleet.catalog().known(), self.fleet.catalog().referenced());
         let is_drained = |worker: &&Worker| {
@@ -304,7 +306,7 @@ impl<F: Fleet> Steward<'_, F> {
             let may_have_some = seen.listed > 0
                 || seen.taken.is_none()
                 || seen.unlisted.keys().any(|id| history.contains(id));
-            (is_away || !may_have_some)
+            (!may_have_some || is_away && !may_have_last_copy(&worker.name, &history, &survey))
                 && !snapshot.replicas.has_member(&worker.name)
                 && snapshot.segments().all(|stored| !stored.holders.contains(&worker.name))
         };

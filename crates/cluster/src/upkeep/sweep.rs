@@ -17,15 +17,16 @@
 //! the file again. No clock comes into it. The grace and [`InUse`] only spare honest work from being redone.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Snapshot};
 use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use super::Steward;
+use super::notes::LastWord;
 use super::repair::View;
 use super::survey::Sighting;
 use crate::copies::{Evict, Fleet, Remove, Stamp};
@@ -33,19 +34,13 @@ use crate::copies::{Evict, Fleet, Remove, Stamp};
 const REMOVALS_AT_ONCE: usize = 16;
 
 /// What coordinators need that the catalog's history does not show.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct InUse {
-    pub uncommitted: Vec<SegmentId>,
+    pub uncommitted: HashSet<SegmentId>,
     /// The oldest snapshot that a running query or export reads.
     pub oldest_snapshot: Option<u64>,
-}
-
-impl InUse {
-    pub fn and(mut self, other: Self) -> Self {
-        self.uncommitted.extend(other.uncommitted);
-        self.oldest_snapshot = self.oldest_snapshot.into_iter().chain(other.oldest_snapshot).min();
-        self
-    }
+    /// Of the coordinators that do not answer.
+    pub last_words: Vec<Arc<LastWord>>,
 }
 
 /// Files that one inventory showed and the catalog did not list.
@@ -117,14 +112,15 @@ impl<F: Fleet> Steward<'_, F> {
             return;
         }
         let referenced = self.fleet.catalog().referenced();
-        let uncommitted: HashSet<_> = in_use.uncommitted.iter().collect();
         let survey = self.survey.lock();
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         for Suspects { worker, files, .. } in suspects.iter_mut() {
+            let has_room = survey.workers.get(worker).is_some_and(|seen| seen.room != Some(0));
+            let may_be_wanted = |id: &SegmentId| has_room && in_use.last_words.iter().any(|it| it.covers(id));
             files.retain(|id| match snapshot.segment(*id) {
                 // A spare copy is worth keeping until the listed ones are all there.
                 Some(stored) => !stored.holders.contains(worker) && view.is_sound(stored),
-                None => !(referenced.contains(id) || uncommitted.contains(id)),
+                None => !(referenced.contains(id) || in_use.uncommitted.contains(id) || may_be_wanted(id)),
             });
         }
         suspects.retain(|suspects| !suspects.files.is_empty());

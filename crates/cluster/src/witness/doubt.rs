@@ -60,7 +60,7 @@ pub(crate) struct Doubts {
     adding: tokio::sync::RwLock<()>,
     settings: Settings,
     /// The operator vouches for the catalog, against any worker.
-    pub(super) is_trusted: bool,
+    pub is_trusted: bool,
     /// The operator says that there was no earlier cluster.
     is_new: bool,
 }

@@ -151,8 +151,8 @@ async fn rows_of(
     let (snapshot, coordinator) = (coordinator.snapshot_to_read(false).await?, coordinator.clone());
     caller.require_not_shut_out(&snapshot.access)?;
     caller.require_read(&snapshot.access, table)?;
-    let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot)));
-    coordinator.require_not_cut_off_from(&table).await?;
+    let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot).await));
+    coordinator.require_fit_to_read(&table).await?;
     let schema = table.schema.clone();
     let files = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
         let (coordinator, pinned) = (coordinator.clone(), pinned.clone());

@@ -307,7 +307,7 @@ async fn pin_snapshot(
     caller
         .require(Role::Admin, "back up")
         .inspect_err(|error| gateway.audit(&caller, "backup", "").refused(error))?;
-    let pinned = gateway.coordinator.pin(&*gateway.coordinator.catalog.at(snapshot).await?);
+    let pinned = gateway.coordinator.pin(&*gateway.coordinator.catalog.at(snapshot).await?).await;
     Ok(Body::from_stream(async_stream::stream! {
         let _pinned = pinned;
         while !gateway.door.is_closing() {

@@ -64,7 +64,7 @@ pub struct MemberCommand {
     // was rolled back could then outvote an acknowledged load. Turn it on for one start, when a member is
     // gone for good and no empty one can take its address. See journal/catalog-members.md.
     /// Start on this disk without asking the others. If it is older than it was, loads may be lost
-    #[arg(long)]
+    #[arg(long, env = "BALLPARK_TRUST_DISK")]
     trust_disk: bool,
     /// The etcd program, version 3.4 or later
     #[arg(long, env = "BALLPARK_ETCD_PROGRAM", default_value = "etcd")]

@@ -83,6 +83,7 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
         table: Definition { name, schema, shard_key, time_column },
         rows,
         creates: true,
+        if_not_exists: create.if_not_exists,
         closing,
     })
 }

@@ -99,7 +99,13 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         }
     })?;
     super::require_no_new_readers(&table.name, source, snapshot)?;
-    Ok(Write::Append { table: table.definition(), rows, creates: false, closing: Vec::new() })
+    Ok(Write::Append {
+        table: table.definition(),
+        rows,
+        creates: false,
+        if_not_exists: false,
+        closing: Vec::new(),
+    })
 }
 
 /// Each value is cast to its column by itself. VALUES would first give it a type that suits the other rows too.
