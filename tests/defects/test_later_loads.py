@@ -187,6 +187,17 @@ def test_FD07_a_folder_is_not_merged_with_an_earlier_loads(cluster, tmp_path, sp
     assert tables(cluster) == {"t": 3}
 
 
+def test_RF07_a_load_that_added_a_column_is_known_again_after_two_more_changes(cluster, loads):
+    cluster.sql("CREATE TABLE t (id BIGINT, a BIGINT)")
+    job = ["id,a,b\n2,3,4\n", "--merge-schema", "--load-id", "x"]
+    assert loads(*job)
+    cluster.sql("ALTER TABLE t DROP COLUMN a")
+    cluster.sql("INSERT INTO t VALUES (5, 6)")
+    cluster.sql("ALTER TABLE t ADD COLUMN c BIGINT")
+    assert loads(*job)
+    assert tables(cluster) == {"t": 2}
+
+
 def test_FD03_sync_does_not_double_a_table_that_was_made_again(cluster, tmp_path):
     write(tmp_path / "1.csv", "at,v,who\n2026-01-01 08:00:00,10.1,O'Hara\n2026-01-02 08:00:00,,\n")
     cluster.run("sync", "old", tmp_path)

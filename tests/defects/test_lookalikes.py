@@ -1,5 +1,6 @@
 """Data that only looks like totals or a mark for NULL, and totals and cut ids that only look like data."""
 
+import json
 import random
 
 import pytest
@@ -102,3 +103,21 @@ def test_OF04_a_number_that_marks_null_does_so_in_any_spelling(cluster, mark, sa
     cluster.sql("DROP TABLE IF EXISTS marked")
     cluster.run("load", "marked", "-", f"--null={mark}", input=f"id,x\n1,{mark}\n2,{other}\n3,{same}\n")
     assert cluster.sql("SELECT id FROM marked WHERE x IS NOT NULL") == [[2]]
+
+
+def test_OF08_a_list_is_the_same_however_its_file_is_spaced(cluster):
+    rows = [{"tags": ["a b", "é", {"k": 10**30}]}]
+    for style in [{"separators": (",", ":"), "ensure_ascii": False}, {}, {"indent": 2}]:
+        cluster.run("load", "lists", "-", input=json.dumps(rows, **style).replace("\n", "\r\n"))
+    assert cluster.sql("SELECT tags, COUNT(*) FROM lists GROUP BY 1") == [[f'["a b","é",{{"k":{10**30}}}]', 3]]
+
+
+@pytest.mark.parametrize("plain_rows", [1, 100_000])
+def test_OF09_an_open_span_of_years_is_not_a_negative_number(cluster, tmp_path, plain_rows):
+    (file := tmp_path / "a.csv").write_text("title,year\n" + "C,2015\n" * plain_rows + "A,2019-\nB,2021-\n")
+    assert "span of years" in cluster.run("load", "shows", file, check=False).stderr
+
+
+def test_a_trailing_minus_among_quantities_is_a_sign(cluster):
+    cluster.run("load", "stock", "-", input="item,moved\nA,2019-\nB,5-\nC,40\n")
+    assert cluster.sql("SELECT moved FROM stock ORDER BY item") == [[-2019], [-5], [40]]

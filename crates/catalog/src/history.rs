@@ -133,7 +133,7 @@ impl Lasting {
     /// Only if a load went in while the table was so.
     fn remember(&mut self, id: u64, until: u64, table: Definition) {
         let since = self.former.range((id, 0)..(id, until)).next_back().map_or(0, |(key, _)| key.1);
-        if self.receipts.range((id, 0)..=(id, u128::MAX)).any(|(_, receipt)| receipt.version > since) {
+        if self.receipts.range((id, 0)..=(id, u128::MAX)).any(|(_, receipt)| receipt.version >= since) {
             self.former.insert((id, until), table);
         }
     }

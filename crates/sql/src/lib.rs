@@ -61,7 +61,9 @@ pub mod visit;
 
 pub use barrier::Barrier;
 pub use capitals::require_same_relation;
-pub use dialect::{Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
+pub use dialect::{
+    Dialect, EXACT_SUM, Extreme, adapt, aggregate_functions, compact_json, in_steps, scalar_functions,
+};
 pub use guards::{in_turn, with_guards};
 pub use input::{Edition, Input, Reference, largest_table};
 pub use instants::{IN_UTC, TimeKind};

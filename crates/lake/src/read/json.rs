@@ -138,9 +138,9 @@ pub struct Cell<'a> {
 }
 
 impl Cell<'_> {
-    fn value(&self, column: &Column, is_json: bool) -> &str {
+    fn as_json(&self, column: &Column) -> Result<Cow<'_, str>> {
         let is_null = || column.nulls.iter().any(|null| null == self.text.trim_ascii());
-        if is_json && !is_null() { self.json } else { &self.text }
+        if is_null() { Ok(Cow::Borrowed(&self.text)) } else { ballpark_sql::compact_json(self.json) }
     }
 }
 
@@ -196,7 +196,12 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
                 Origin::Named => reading.options.is_named_json(&column.name),
                 _ => column.logical_type == Some(LogicalType::Json),
             };
-            let values = cells.iter().map(|cell| Some(cell.as_ref()?.value(column, is_json)));
+            let of_json = cells.iter().take_while(|_| is_json);
+            let json: Vec<_> = of_json
+                .map(|cell| cell.as_ref().map(|it| it.as_json(column)).transpose())
+                .collect::<Result<_>>()?;
+            let text = |row: usize| Some(&*cells[row].as_ref()?.text);
+            let values = (0..cells.len()).map(|row| if is_json { json[row].as_deref() } else { text(row) });
             // Whichever notation the strings have, a number of JSON has a decimal point.
             let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
             let parsed = values::parse_some_plain(values, column, is_plain);

@@ -76,6 +76,10 @@ impl<'a> Conventions<'a> {
             let why = format!("{}, which may be a code or an amount", numbers.maybe_codes);
             return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
         }
+        if numbers.maybe_open_spans.count == numbers.rewritten.count.max(1) && data_type.is_integer() {
+            let why = format!("{}, which may be a span of years or an amount", numbers.maybe_open_spans);
+            return Err(refusal(name, why, format!("give --type {name}=VARCHAR or {as_number}")));
+        }
         if numbers.maybe_lists.count == numbers.rewritten.count.max(1)
             && self.options.decimal.is_none()
             && numbers.only_point.count > 0

@@ -68,6 +68,7 @@ pub struct Numbers {
     pub has_other_delimiters: bool,
     /// Like `555 123 456`, `192.168.100.200` and `(212)`.
     pub maybe_codes: Sighting,
+    pub maybe_open_spans: Sighting,
     /// Like `101,102,103`, whose groups are near each other and in order.
     pub maybe_lists: Sighting,
     pub units: BTreeMap<&'static str, Sighting>,
@@ -276,6 +277,9 @@ impl Evidence {
         if is_grouped || text.bytes().all(|byte| byte.is_ascii_digit() || b"()-".contains(&byte)) {
             numbers.maybe_codes.add(value);
         }
+        if is_open_span(text) {
+            numbers.maybe_open_spans.add(value);
+        }
         let groups = text.split(',').map(|it| it.parse::<u16>().ok().filter(|it| *it >= 100));
         let follows =
             |(a, b): (Option<u16>, Option<u16>)| a.zip(b).is_some_and(|(a, b)| a < b && b - a < 100);
@@ -356,6 +360,7 @@ impl Evidence {
         numbers.plain_either.merge(&later.numbers.plain_either);
         numbers.either.merge(&later.numbers.either);
         numbers.maybe_codes.merge(&later.numbers.maybe_codes);
+        numbers.maybe_open_spans.merge(&later.numbers.maybe_open_spans);
         numbers.rewritten.merge(&later.numbers.rewritten);
         numbers.thousands.merge(later.numbers.thousands);
         numbers.maybe_lists.merge(&later.numbers.maybe_lists);
@@ -417,4 +422,9 @@ impl Evidence {
     pub fn about_blanks(&self) -> String {
         self.blank.any().iter().map(|it| format!("\"\" (first in {}) is read as NULL", it.place)).collect()
     }
+}
+
+/// `2019-` may mean the years from that one on, as well as an accountant's negative.
+pub fn is_open_span(text: &str) -> bool {
+    text.strip_suffix(['-', '\u{2013}']).is_some_and(|year| matches!(year.parse(), Ok(1800..2100)))
 }

@@ -8,7 +8,7 @@ use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::evidence::{Evidence, Thousands, is_usual_null};
+use super::evidence::{Evidence, Thousands, is_open_span, is_usual_null};
 use super::kind::{Kind, TextLimits, Value, is_number_or_date};
 use super::versions::Versions;
 use super::wider;
@@ -86,6 +86,12 @@ impl Column {
         if let Some(Versions { unquoted, .. }) = &self.guess.versions
             && unquoted.may_be_versions()
             && let Some(text) = values.clone().find(|it| unquoted.is_doubted_by(it))
+        {
+            return Err(self.doubt(text));
+        }
+        if self.guess.versions.is_some()
+            && self.data_type.is_integer()
+            && let Some(text) = values.clone().find(|it| is_open_span(it))
         {
             return Err(self.doubt(text));
         }

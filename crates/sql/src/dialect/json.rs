@@ -1,5 +1,6 @@
 //! Reaching into JSON, which is how lists and maps are stored. A path is a key, an index from 0, or as `$.tags[0]`.
 
+use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray};
@@ -170,9 +171,18 @@ impl<'de> Visitor<'de> for FirstValue<'_> {
 }
 
 /// Valid JSON as DuckDB writes it: with no spaces, and one spelling for each string and number.
-///
+fn minified(json: &str) -> Result<String> {
+    respelled(json, number)
+}
+
+/// Valid JSON as a load stores it. Unlike [`minified`], it keeps every digit.
+pub fn compact_json(json: &str) -> Result<Cow<'_, str>> {
+    let is_compact = !json.bytes().any(|byte| byte.is_ascii_whitespace() || byte == b'\\');
+    Ok(if is_compact { json.into() } else { respelled(json, str::to_string)?.into() })
+}
+
 /// It goes token by token, since a parsed tree would lose repeated keys and the digits of long integers.
-fn minified(mut rest: &str) -> Result<String> {
+fn respelled(mut rest: &str, number: fn(&str) -> String) -> Result<String> {
     let mut written = String::new();
     while let Some(first) = rest.chars().next() {
         let token = match first {

@@ -75,7 +75,7 @@ use covariance::Covariance;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use hyperbolic::Hyperbolic;
-pub use json::Json;
+pub use json::{Json, compact_json};
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
 pub use lossless::{AMOUNT_PLACES, Lossless, outgrows_float};
