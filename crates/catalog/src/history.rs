@@ -20,7 +20,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::log::Tail;
 use crate::mirror::Lineage;
 use crate::precedence::Precedence;
-use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
+use crate::{
+    Change, Definition, Projection, ProjectionChange, QUERY_HISTORY, Revision, Snapshot, Stored, Swap,
+};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
 const FORMAT: u32 = 17;
@@ -92,6 +94,9 @@ pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> +
 /// No table's id is this large.
 const AWAITING: u64 = 1 << 63;
 
+/// Stands for the id of every table that has been called [`QUERY_HISTORY`], and is no longer.
+const FORMER_HISTORIES: u64 = AWAITING - 1;
+
 /// What stands for a table's id in the receipts that await a load.
 fn awaiting(load_id: &str) -> u64 {
     AWAITING | xxh3_128(load_id.as_bytes()) as u64
@@ -106,6 +111,12 @@ impl Lasting {
         for (&(_, until), table) in self.former.clone().range((from, 0)..=(from, u64::MAX)) {
             self.former.remove(&(from, until));
             self.former.insert((to, until), table.clone());
+        }
+    }
+
+    fn copy_receipts(&mut self, from: u64, to: u64) {
+        for (&(_, id), &receipt) in self.receipts.clone().range((from, 0)..=(from, u128::MAX)) {
+            self.receipts.insert((to, id), receipt);
         }
     }
 
@@ -328,6 +339,12 @@ impl History {
         self.lasting.receipts.get(&key).copied()
     }
 
+    /// Those of the query history outlast its table, or a copy of a file that turns up late would bring dropped rows back.
+    pub fn receipt_of_history(&self, load_id: &str) -> Option<Receipt> {
+        let former = self.lasting.receipts.get(&(FORMER_HISTORIES, xxh3_128(load_id.as_bytes())));
+        self.receipt(QUERY_HISTORY, load_id).or(former.copied())
+    }
+
     /// What the table was when it had this load, if its columns have been changed since.
     pub fn as_loaded(&self, table: &str, load_id: &str) -> Option<Definition> {
         let id = self.latest().tables.get(table)?.id;
@@ -426,6 +443,11 @@ impl History {
             && table.schema != correction.table.schema
         {
             self.lasting.remember(table.id, *version, table.definition());
+        }
+        if let Some(former) = before.tables.get(QUERY_HISTORY)
+            && tables.get(QUERY_HISTORY).is_none_or(|now| now.id != former.id)
+        {
+            self.lasting.copy_receipts(former.id, FORMER_HISTORIES);
         }
         if matches!(change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
             // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.

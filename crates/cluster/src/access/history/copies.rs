@@ -1,18 +1,20 @@
-//! Workers' copies of the coordinators' open files, for when a coordinator's disk is lost.
+//! Workers' copies of the coordinators' files, for when a coordinator's disk is lost.
 //!
 //! A copy is always a beginning of its file. So whichever of them is loaded first, the others add only the rows that follow.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballpark_catalog::Worker;
 use ballpark_error::Result;
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
 use futures::future::join_all;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
@@ -26,15 +28,50 @@ const COPIES: usize = 2;
 /// The loss of a coordinator's disk loses about this much of the record.
 const COPY_EVERY: Duration = Duration::from_secs(1);
 const BYTES_AT_ONCE: u64 = 16 << 20;
-const TRANSFER_WITHIN: Duration = Duration::from_secs(10);
-/// A reader of the table waits meanwhile. A worker that is slower is asked again the next time.
-const ANSWER_WITHIN: Duration = Duration::from_millis(250);
+pub(super) const TRANSFER_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct CopyName {
     /// A hash of the coordinator's name.
     owner: u64,
-    id: Uuid,
+    pub id: Uuid,
+}
+
+impl CopyName {
+    fn new(coordinator: &str, id: Uuid) -> Self {
+        Self { owner: xxh3_64(coordinator.as_bytes()), id }
+    }
+
+    pub fn is_of(self, coordinator: &str) -> bool {
+        self == Self::new(coordinator, self.id)
+    }
+}
+
+/// Those that this coordinator knows of.
+#[derive(Default)]
+pub(super) struct Copies {
+    /// By the worker's disk. A copy has at least that length.
+    lengths: HashMap<String, HashMap<CopyName, u64>>,
+    /// Those whose files are in the table, and that are yet to be removed, each with its disk.
+    spent: HashSet<(String, CopyName)>,
+}
+
+impl Copies {
+    pub fn note(&mut self, worker: &Worker, name: CopyName, length: u64) {
+        self.lengths.entry(worker.disk.clone()).or_default().insert(name, length);
+    }
+
+    pub fn length(&self, worker: &Worker, name: CopyName) -> Option<u64> {
+        self.lengths.get(&worker.disk)?.get(&name).copied()
+    }
+
+    /// The table has the rows of so many bytes of that file.
+    pub fn note_loaded(&mut self, id: Uuid, loaded: u64) {
+        for (disk, lengths) in &mut self.lengths {
+            let spent = lengths.extract_if(|name, length| name.id == id && *length <= loaded);
+            self.spent.extend(spent.map(|(name, _)| (disk.clone(), name)));
+        }
+    }
 }
 
 /// Adds the bytes if the copy has that length. The reply is its length then.
@@ -51,7 +88,7 @@ impl Request for Extend {
 }
 
 #[derive(Serialize, Deserialize)]
-struct List;
+pub(super) struct List;
 
 impl Request for List {
     const METHOD: &'static str = "list_history_copies";
@@ -59,7 +96,7 @@ impl Request for List {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Fetch(CopyName);
+pub(super) struct Fetch(pub CopyName);
 
 impl Request for Fetch {
     const METHOD: &'static str = "fetch_history_copy";
@@ -93,14 +130,18 @@ impl Folder {
         Ok(file.metadata()?.len())
     }
 
-    fn list(&self) -> Vec<CopyName> {
+    fn list(&self) -> io::Result<Vec<CopyName>> {
         let name_of = |file: fs::DirEntry| {
             let name = file.file_name();
             let (owner, id) = name.to_str()?.split_once('.')?;
             Some(CopyName { owner: owner.parse().ok()?, id: id.parse().ok()? })
         };
-        fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(name_of).collect()
+        unless_missing(fs::read_dir(&self.0).and_then(|files| files.filter_map_ok(name_of).collect()))
     }
+}
+
+fn unless_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| (error.kind() == io::ErrorKind::NotFound).then(T::default).ok_or(error))
 }
 
 async fn in_folder<T: Send + 'static>(
@@ -114,95 +155,75 @@ async fn in_folder<T: Send + 'static>(
 pub(crate) fn worker_routes(router: Router, worker: &Arc<WorkerNode>) -> Router {
     router
         .call(with(worker, |worker, more: Extend| in_folder(worker, |folder| folder.extend(more))))
-        .call(with(worker, |worker, List| in_folder(worker, |folder| Ok(folder.list()))))
+        .call(with(worker, |worker, List| in_folder(worker, |folder| folder.list())))
         .call(with(worker, |worker, Fetch(name)| {
             in_folder(worker, move |folder| fs::read(folder.path_of(name)).map(Bytes::from))
         }))
         .call(with(worker, |worker, Remove(name)| {
-            in_folder(worker, move |folder| fs::remove_file(folder.path_of(name)))
+            in_folder(worker, move |folder| unless_missing(fs::remove_file(folder.path_of(name))))
         }))
 }
 
 impl Coordinator {
-    /// Runs for as long as the coordinator does.
+    /// Runs for as long as the coordinator does. Each pass goes by what there is, so a crash or a new disk needs no care of its own.
     pub(super) async fn copy_history(&self) {
-        let (mut written, mut lengths) = (self.history_log.written.subscribe(), HashMap::new());
-        while written.changed().await.is_ok() {
+        loop {
             sleep(COPY_EVERY).await;
-            let snapshot = self.catalog.known();
-            let mut known = std::mem::take(&mut lengths);
-            for worker in snapshot.homes_among(0, |worker| !self.peers.is_silent(&worker.address)) {
-                let extending = self.extend_copy(&worker.address, known.remove(&worker.name));
-                match timeout(TRANSFER_WITHIN, extending).await {
-                    Ok(Ok(None)) => break,
-                    Ok(Ok(Some((copy, is_whole)))) => {
-                        lengths.insert(worker.name.clone(), copy);
-                        if !is_whole {
-                            written.mark_changed();
-                        }
-                    }
-                    _ => {}
-                }
-                if lengths.len() == COPIES {
+            let (history, snapshot) = (self.history_log.clone(), self.catalog.known());
+            let files = blocking(move || Ok(history.lengths()?)).await.unwrap_or_default();
+            let is_heard = |worker: &Worker| !self.peers.is_silent(&worker.address);
+            let mut missing = if files.is_empty() { 0 } else { COPIES };
+            let mut keepers = snapshot.one_on_each_host(0, is_heard).collect_vec().into_iter();
+            while let Some(worker) = keepers.next().filter(|_| missing > 0) {
+                let extended = timeout(TRANSFER_WITHIN, self.extend_copies(worker, &files)).await;
+                missing -= usize::from(matches!(extended, Ok(Ok(()))));
+            }
+            let workers: HashMap<_, _> = snapshot.workers.values().map(|it| (&it.disk, it)).collect();
+            let spent = {
+                let Copies { lengths, spent } = &mut *self.history_log.copies.lock();
+                lengths.retain(|disk, _| workers.contains_key(disk));
+                spent.retain(|(disk, _)| workers.contains_key(disk));
+                spent
+                    .iter()
+                    .map(|(disk, name)| (workers[disk], *name))
+                    .filter(|it| is_heard(it.0))
+                    .collect_vec()
+            };
+            join_all(spent.into_iter().map(|(worker, name)| self.remove_copy(worker, name)).collect_vec())
+                .await;
+        }
+    }
+
+    /// `files` are this coordinator's, each with its length.
+    async fn extend_copies(&self, worker: &Worker, files: &[(Uuid, u64)]) -> Result<()> {
+        let copies = &self.history_log.copies;
+        for &(id, whole) in files {
+            let name = CopyName::new(&self.name, id);
+            let mut length = copies.lock().length(worker, name).unwrap_or(0);
+            while length < whole {
+                // It is noted first, so that it is removed though the file is loaded meanwhile, or the reply is lost.
+                copies.lock().note(worker, name, length);
+                let history = self.history_log.clone();
+                let read = move || Ok(unless_missing(history.read(id, length, BYTES_AT_ONCE))?);
+                let bytes = Bytes::from(blocking(read).await?);
+                if bytes.is_empty() {
                     break;
                 }
+                length = self.peers.call(&worker.address, &Extend { name, length, bytes }).await?;
+                let mut copies = copies.lock();
+                if copies.length(worker, name).is_some() {
+                    copies.note(worker, name, length);
+                }
             }
-        }
-    }
-
-    /// Takes and returns the id and the length of that worker's copy, and says whether it is whole. `None` if no file is open.
-    async fn extend_copy(
-        &self,
-        address: &str,
-        known: Option<(Uuid, u64)>,
-    ) -> Result<Option<((Uuid, u64), bool)>> {
-        let history = self.history_log.clone();
-        let Some((id, mut file)) = blocking(move || Ok(history.open_file()?)).await? else { return Ok(None) };
-        let name = CopyName { owner: xxh3_64(self.name.as_bytes()), id };
-        let length = match known {
-            Some((of, length)) if of == id => length,
-            _ => self.peers.call(address, &Extend { name, length: 0, bytes: Bytes::new() }).await?,
-        };
-        let read = move || {
-            let mut bytes = Vec::new();
-            file.seek(SeekFrom::Start(length))?;
-            (&file).take(BYTES_AT_ONCE).read_to_end(&mut bytes)?;
-            Ok((Bytes::from(bytes), file.metadata()?.len()))
-        };
-        let (bytes, whole) = blocking(read).await?;
-        let length = self.peers.call(address, &Extend { name, length, bytes }).await?;
-        Ok(Some(((id, length), length >= whole)))
-    }
-
-    /// Those of this coordinator and of retired ones, each with its worker's address.
-    pub(super) async fn history_copies(&self) -> Vec<(String, CopyName)> {
-        let snapshot = self.catalog.known();
-        let others = snapshot.coordinators.keys().filter(|name| **name != self.name);
-        let others: HashSet<_> = others.map(|name| xxh3_64(name.as_bytes())).collect();
-        let addresses = snapshot.workers.values().map(|worker| worker.address.clone());
-        let asking = addresses.filter(|address| !self.peers.is_silent(address)).map(|address| async move {
-            let names = timeout(ANSWER_WITHIN, self.peers.call(&address, &List)).await;
-            Vec::from_iter(names.into_iter().flatten().flatten().map(|name| (address.clone(), name)))
-        });
-        let mut copies = join_all(asking).await.concat();
-        copies.retain(|(_, name)| !others.contains(&name.owner));
-        copies
-    }
-
-    /// Loads what the table lacks of each copy, unless its whole file is known to be `loaded`, and removes it.
-    pub(super) async fn load_history_copies(
-        &self,
-        copies: Vec<(String, CopyName)>,
-        loaded: &[Uuid],
-    ) -> Result<()> {
-        for (address, name) in copies {
-            if !loaded.contains(&name.id) {
-                let fetched = timeout(TRANSFER_WITHIN, self.peers.call(&address, &Fetch(name))).await;
-                let Ok(Ok(lines)) = fetched else { continue };
-                self.load_history_lines(&name.id.to_string(), io::Cursor::new(lines)).await?;
-            }
-            _ = timeout(ANSWER_WITHIN, self.peers.call(&address, &Remove(name))).await;
         }
         Ok(())
+    }
+
+    async fn remove_copy(&self, worker: &Worker, name: CopyName) {
+        if let Ok(Ok(())) = timeout(COPY_EVERY, self.peers.call(&worker.address, &Remove(name))).await {
+            let Copies { lengths, spent } = &mut *self.history_log.copies.lock();
+            spent.remove(&(worker.disk.clone(), name));
+            lengths.get_mut(&worker.disk).and_then(|lengths| lengths.remove(&name));
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
-use std::io::{self, BufRead, BufReader, Write as _};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write as _};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +18,9 @@ use tokio::sync::{Notify, watch};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::copies::Copies;
 use super::entry::{HistoryEntry, entries};
+use super::recovery::Recovery;
 
 /// Beyond this many that a full disk has not taken, the log has to do.
 const MOST_UNWRITTEN: usize = 20_000;
@@ -37,6 +39,8 @@ pub(crate) struct History {
     pub(super) loading: tokio::sync::Mutex<()>,
     /// It then takes no other's files. Two that passed one to and fro could both remove it.
     pub(super) is_stopping: AtomicBool,
+    pub(super) copies: Mutex<Copies>,
+    pub(super) recovery: Mutex<Recovery>,
 }
 
 #[derive(Default)]
@@ -58,8 +62,9 @@ struct Files {
 
 impl History {
     pub fn new(dir: &Path) -> Arc<Self> {
-        let (unwritten, news, written, files, loading, is_stopping) = Default::default();
-        Arc::new(Self { dir: dir.join("history"), unwritten, news, written, files, loading, is_stopping })
+        let (unwritten, news, written, files, loading, is_stopping, copies) = Default::default();
+        let (dir, recovery) = (dir.join("history"), Recovery::open(dir).into());
+        Arc::new(Self { dir, unwritten, news, written, files, loading, is_stopping, copies, recovery })
     }
 
     pub(super) fn begin(&self, entry: HistoryEntry) {
@@ -154,12 +159,34 @@ impl History {
         Ok(())
     }
 
-    /// Blocks. The open file, with the name that it will have.
-    pub(super) fn open_file(&self) -> io::Result<Option<(Uuid, File)>> {
-        self.open_file_of(&mut self.files.lock())
+    /// Blocks. The id and the length of each file that is yet to be loaded.
+    pub(super) fn lengths(&self) -> io::Result<Vec<(Uuid, u64)>> {
+        let mut files = self.files.lock();
+        if !files.are_recovered {
+            self.news.notify_one();
+        }
+        let open = self.open_file_of(&mut files)?.map(|(id, _)| id);
+        let length_of = |file: fs::DirEntry| {
+            let id = if file.file_name() == OPEN_FILE { open } else { id_of(&file.path()) };
+            id.zip(file.metadata().ok().map(|it| it.len()))
+        };
+        fs::read_dir(&self.dir)?.filter_map_ok(length_of).collect()
     }
 
-    /// The name comes from its first line, so that the next process gives it the same.
+    /// Blocks. Up to `most` bytes of a file, be it open or sealed.
+    pub(super) fn read(&self, id: Uuid, from: u64, most: u64) -> io::Result<Vec<u8>> {
+        let mut files = self.files.lock();
+        let (mut file, mut bytes) = (File::open(self.path_of(id, &mut files)?)?, Vec::new());
+        file.seek(SeekFrom::Start(from))?;
+        file.take(most).read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    fn path_of(&self, id: Uuid, files: &mut Files) -> io::Result<PathBuf> {
+        let is_open = self.open_file_of(files)?.is_some_and(|(open, _)| open == id);
+        Ok(self.dir.join(if is_open { OPEN_FILE.into() } else { id.to_string() }))
+    }
+
+    /// With the name that it will have. That comes from its first line, so that the next process gives it the same.
     fn open_file_of(&self, files: &mut Files) -> io::Result<Option<(Uuid, File)>> {
         let path = self.dir.join(OPEN_FILE);
         if !path.exists() {
@@ -181,11 +208,17 @@ impl History {
         File::open(&self.dir)?.sync_all()
     }
 
-    /// Blocks. Takes another coordinator's sealed file.
+    /// Blocks. Takes another coordinator's sealed file, or a copy, unless as much of it is here.
     pub(super) fn adopt(&self, id: Uuid, lines: &[u8]) -> Result<()> {
-        let _files = self.files.lock();
+        let mut files = self.files.lock();
         if self.is_stopping.load(SeqCst) {
             return Err(Error::transient("unreachable", "it is stopping too"));
+        }
+        let own = self.path_of(id, &mut files)?;
+        if fs::metadata(&own).map_or(0, |own| own.len()) >= lines.len() as u64 {
+            return Ok(());
+        } else if own.ends_with(OPEN_FILE) {
+            self.close(&mut files)?;
         }
         make_closed_folder(&self.dir)?;
         let draft = self.dir.with_file_name(DRAFT);
@@ -204,6 +237,16 @@ impl History {
         self.list()
     }
 
+    /// Blocks. Removes a sealed file of which so many bytes are in the table, unless a longer one has taken its place.
+    pub(super) fn remove_loaded(&self, path: &Path, loaded: u64) -> io::Result<()> {
+        let _files = self.files.lock();
+        if fs::metadata(path)?.len() <= loaded {
+            fs::remove_file(path)?;
+        }
+        id_of(path).into_iter().for_each(|id| self.copies.lock().note_loaded(id, loaded));
+        Ok(())
+    }
+
     fn list(&self) -> io::Result<Vec<PathBuf>> {
         make_closed_folder(&self.dir)?;
         fs::read_dir(&self.dir)?.map(|file| Ok(file?.path())).collect()
@@ -218,4 +261,8 @@ pub(super) fn make_closed_folder(dir: &Path) -> io::Result<()> {
 
 pub(super) fn open_to_append(path: &Path) -> io::Result<File> {
     OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+}
+
+pub(super) fn id_of(file: &Path) -> Option<Uuid> {
+    file.file_name()?.to_str()?.parse().ok()
 }

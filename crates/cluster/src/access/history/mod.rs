@@ -9,6 +9,7 @@
 mod copies;
 mod entry;
 mod files;
+mod recovery;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, QUERY_HISTORY};
+use ballpark_catalog::{Change, QUERY_HISTORY, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
@@ -31,6 +32,7 @@ pub(crate) use self::copies::worker_routes;
 pub(super) use self::entry::require_intact;
 pub use self::entry::{HistoryEntry, require_history_columns};
 pub(crate) use self::files::History;
+use self::files::id_of;
 use crate::copies::{blocking, with};
 use crate::{Coordinator, LoadRequest, Rows};
 
@@ -43,6 +45,8 @@ const LOAD_EVERY: Duration = Duration::from_secs(600);
 const READER_WAITS: Duration = Duration::from_secs(1);
 /// Unless there is no table yet, without which the query would fail.
 const FIRST_READER_WAITS: Duration = Duration::from_secs(5);
+/// A reader waits meanwhile. The search of a worker that is slower goes on without them.
+const RECOVER_WITHIN: Duration = Duration::from_millis(250);
 const BATCH_ROWS: usize = 256;
 /// A larger file is loaded, and not handed over. It is also the most that is stashed in the catalog at one time.
 const MOST_HANDED_BYTES: u64 = 32 << 20;
@@ -120,8 +124,12 @@ impl Coordinator {
             let Some(id) = id_of(&path).filter(|_| has_room && self.has_caught_up()) else {
                 return Err(Error::transient("catalog_unavailable", "the catalog cannot take the file"));
             };
-            let change = Change::StashHistory { id: id.as_u128(), lines: fs::read(&path)? };
-            let version = self.catalog.commit(change).await?.version;
+            let (id, lines, known) = (id.as_u128(), fs::read(&path)?, self.catalog.known());
+            // This may be a copy of a file that is there already.
+            let version = match known.stashed_history.get(&id) {
+                Some(stashed) if stashed.len() >= lines.len() => known.version,
+                _ => self.catalog.commit(Change::StashHistory { id, lines }).await?.version,
+            };
             // Until the entry is witnessed, a rollback of the catalog could lose it. Both copies load under one id.
             if self.witness(version).await.is_ok() {
                 fs::remove_file(path)?;
@@ -195,7 +203,7 @@ impl Coordinator {
                 let _ = self.load_history().await;
             }
         };
-        tokio::join!(self.copy_history(), syncing, writing, loading);
+        tokio::join!(self.copy_history(), self.keep_recovering_history(), syncing, writing, loading);
     }
 
     /// The load goes on if its caller stops waiting.
@@ -203,28 +211,33 @@ impl Coordinator {
         tokio::spawn(async move { self.load_history().await }).await.map_err(Error::bug)?
     }
 
+    /// It fails, having loaded all that it can, if a worker that is away may have more.
     async fn load_history(&self) -> Result<()> {
+        let is_complete = || self.history_log.recovery.lock().is_complete(&self.catalog.known());
         let _loading = self.history_log.loading.lock().await;
-        let (loaded, copies) = tokio::join!(self.load_history_files(), self.history_copies());
-        let loading = async { self.load_history_copies(copies, &loaded?).await };
+        let loading = async {
+            let latest = self.catalog.latest().await?;
+            _ = timeout(RECOVER_WITHIN, self.recover_history()).await;
+            let is_complete = is_complete();
+            self.load_history_files(&latest).await?;
+            let away = || Error::transient("unreachable", "a worker that is away may have some of it");
+            is_complete.then_some(()).ok_or_else(away)
+        };
         loading.await.inspect_err(|error| tracing::warn!(%error, "cannot load the history of queries yet"))
     }
 
-    /// Those in the catalog and this coordinator's own. Returns their ids.
-    async fn load_history_files(&self) -> Result<Vec<uuid::Uuid>> {
-        let mut loaded = Vec::new();
-        for (id, lines) in self.catalog.latest().await?.stashed_history.clone() {
-            let name = uuid::Uuid::from_u128(id);
-            self.load_history_lines(&name.to_string(), io::Cursor::new(lines)).await?;
+    /// Those in the catalog and this coordinator's own.
+    async fn load_history_files(&self, latest: &Snapshot) -> Result<()> {
+        for (id, lines) in latest.stashed_history.clone() {
+            self.load_history_lines(&uuid::Uuid::from_u128(id).to_string(), io::Cursor::new(lines)).await?;
             self.catalog.commit(Change::DropStashedHistory { id }).await?;
-            loaded.push(name);
         }
         for path in self.sealed_history().await? {
+            let (history, length) = (self.history_log.clone(), fs::metadata(&path)?.len());
             self.load_history_file(&path).await?;
-            loaded.extend(id_of(&path));
-            fs::remove_file(path)?;
+            blocking(move || Ok(history.remove_loaded(&path, length)?)).await?;
         }
-        Ok(loaded)
+        Ok(())
     }
 
     async fn load_history_file(&self, path: &Path) -> Result<()> {
@@ -232,12 +245,12 @@ impl Coordinator {
         self.load_history_lines(&name, BufReader::new(File::open(path)?)).await
     }
 
-    /// Leaves out as many rows as the table has had from the file of this name, or from copies of it.
+    /// Leaves out as many rows as the table, or an earlier one of its name, has had from the file of this name, or from copies of it.
     async fn load_history_lines(&self, name: &str, lines: impl BufRead + Send) -> Result<()> {
         // An admin may have added columns to the table, or made it anew.
         let table = self.catalog.latest().await?.tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
         let (mut load_id, mut had) = (name.to_owned(), 0);
-        while let Some(receipt) = self.catalog.receipt(QUERY_HISTORY, &load_id) {
+        while let Some(receipt) = self.catalog.referenced().receipt_of_history(&load_id) {
             self.witness_load(receipt.version).await?;
             had += receipt.rows as usize;
             load_id.push('+');
@@ -259,8 +272,4 @@ impl Coordinator {
             .map(move |entries| entry::batch(&entries.map_err(|failed| failed.1)?, &schema));
         self.load(request, Rows::Sent(batches.boxed())).await.map(drop)
     }
-}
-
-fn id_of(file: &Path) -> Option<uuid::Uuid> {
-    file.file_name()?.to_str()?.parse().ok()
 }
