@@ -14,3 +14,6 @@
 
 **Who tried to break it.** A tester who did not write it reran the finder's case, and raced some 490 corrections with 280 loads and 63 undos under
 random faults, on both catalogs. No correction was missed, and no row lost or doubled.
+
+**Later.** By a model tester's reading of the code, a load could leave the history while its undo was under way, and a DELETE of no rows was then not recorded. The catalog now refuses an undo whose load has left the history
+by the time of its commit. `an_undo_is_refused_*` in crates/catalog/src/tests/commits.rs shows it.

@@ -41,3 +41,14 @@ A restore confirmed a jump whose earlier rows were away (LC01), since a backup h
 
 The median was a bad guess (PE01, PE02, PE12): a young table's one gap to 1970 became its pace, and two adjacent days a month had none. A gap is now usual if it recurs, judged anew at each step, and none of over a year is.
 Undoing the load of a confirmed day takes back the confirmation (PE03).
+
+**What model testers of rights and of the operator's tools found after that.** The tests are in tests/defects/test_paces.py.
+
+| | Cause | Fix |
+|---|---|---|
+| OF01: two late rows, or two confirmed pauses, let a stray empty a daily table | A gap that had recurred was usual, whatever had come since | It must also be due: the table is still about so sparse, or its days come in runs of one length. That only adds holds. With no pace at all, a monthly table would need confirming each month. |
+| A mistyped `newest_day`, or the day of an ended retention, confirmed later strays | The reckoning went back to the newest row unchecked | A confirmation moves to the last day that has rows. A reckoning whose day has none goes back to one that it came by, or begins anew. |
+| PE04: an undo brought back rows that other loads had made expire, and took back a later confirmation | It asked only whether the load had a day in between | The reckoning is followed again over the other rows (`correct/recount.rs`), and confirmations are marked |
+| PE05: a restored table lost its pace | A backup had only the last day | It has the earlier ones, and a restore goes over them |
+
+A daily table that turns monthly needs three confirmations. Such an undo reads the time column once for each expiry, and a restore takes up to 32 more statements for a table with a retention.

@@ -77,7 +77,6 @@ def test_PE03_undoing_a_confirmed_stray_does_not_confirm_an_earlier_one(up):
     assert_held(cluster, range(30))
 
 
-@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
 def test_PE04_undoing_one_day_brings_back_no_rows_that_later_loads_made_expire(up):
     cluster = up(SMALL)
     load(cluster, range(-1, 30))
@@ -91,7 +90,6 @@ def test_PE04_undoing_one_day_brings_back_no_rows_that_later_loads_made_expire(u
     assert ids(cluster, "t") == [*range(31, 60)]
 
 
-@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
 def test_PE05_a_restored_table_keeps_its_pace(up, tmp_path):
     cluster = up(SMALL)
     load(cluster, range(0, 211, 30))
@@ -120,3 +118,71 @@ def test_PE12_a_day_that_is_confirmed_after_a_restore_does_not_become_the_tables
     eventually(lambda: ids(cluster, "t")[0] == 300)
     load(cluster, [900])
     assert_held(cluster, range(300, 400))
+
+
+def test_PE04_nor_does_undoing_a_duplicate(up):
+    cluster = up(SMALL)
+    load(cluster, range(-1, 30))
+    retain(cluster, 29)
+    eventually(lambda: ids(cluster, "t")[0] == 0)
+    cluster.sql("ALTER TABLE t SET (retention = NULL)")
+    load(cluster, range(30, 60), "--load-id twice")
+    load(cluster, range(30, 60))
+    retain(cluster, 29)
+    eventually(lambda: ids(cluster, "t")[0] == 30)
+    load(cluster, range(60, 200))
+    eventually(lambda: ids(cluster, "t")[0] == 170)
+    cluster.run("undo", "t", "twice")
+    assert ids(cluster, "t") == [*range(170, 200)]
+    load(cluster, [200])
+    eventually(lambda: jump(cluster, "t") or ids(cluster, "t")[0] == 171)
+    assert not jump(cluster, "t")
+
+
+def test_PE04_undoing_one_day_leaves_a_later_jump_confirmed(up):
+    cluster = up(SMALL)
+    load(cluster, range(30))
+    retain(cluster, 29)
+    load(cluster, [30], "--load-id day")
+    load(cluster, range(700, 710))
+    confirm(cluster)
+    eventually(lambda: ids(cluster, "t")[0] == 700)
+    cluster.run("undo", "t", "day")
+    assert ids(cluster, "t") == [*range(700, 710)] and not jump(cluster, "t")
+
+
+@pytest.mark.parametrize("cause", ["mistyped", "mistyped_when_empty", "ended"])
+def test_a_day_that_the_table_has_no_rows_of_confirms_no_later_stray(up, cause):
+    cluster = up(SMALL)
+    load(cluster, [0] if cause == "mistyped" else range(899, 930))
+    if cause == "ended":
+        retain(cluster, 29)
+        eventually(lambda: ids(cluster, "t")[0] == 900)
+        cluster.sql("ALTER TABLE t SET (retention = NULL)")
+    cluster.sql("DELETE FROM t WHERE id > 0")
+    if cause != "ended":
+        cluster.sql("ALTER TABLE t SET (newest_day = '2022-01-01')")
+    load(cluster, [*range(-1, 30), 730 if cause == "mistyped" else 600])
+    retain(cluster, 29)
+    assert_held(cluster, range(30))
+
+
+@pytest.mark.parametrize("old, stray", [([-130, -60], 100), ([-1095, -730, -365], 375)], ids=["late", "wrong_years"])
+def test_OF01_a_few_old_rows_are_not_a_daily_tables_pace(up, old, stray):
+    cluster = up(SMALL)
+    load(cluster, [*old, *range(10)])
+    retain(cluster, 30)
+    eventually(lambda: ids(cluster, "t")[0] == 0)
+    load(cluster, [10, stray])
+    assert_held(cluster, range(11))
+
+
+def test_OF01_nor_are_two_confirmed_pauses(up):
+    cluster = up(SMALL)
+    load(cluster, range(30))
+    retain(cluster, 29)
+    for first in 60, 100:
+        load(cluster, range(first, first + 5))
+        confirm(cluster)
+    load(cluster, [105, 136])
+    assert_held(cluster, range(100, 106))

@@ -262,7 +262,10 @@ impl Correction {
         let removed: HashSet<_> = self.removed.iter().collect();
         let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
         let has_lapsed = self.retention.is_some() && self.retention != table.retention;
-        if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed {
+        // Once a load has left the history, a correction that matches no rows is no longer recorded for the sake of its undo.
+        let undone = self.undone_load.as_ref().and_then(|id| history.receipt(&table.name, id));
+        let is_late = undone.is_some_and(|load| load.version <= history.oldest());
+        if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed || is_late {
             return Err(Error::transient("conflict", format!("{} was changed meanwhile", table.name)));
         }
         let types =

@@ -77,12 +77,16 @@ pub struct Reckoning {
     pub day: i64,
     /// The last few that it counted from before, oldest first. They show the table's usual pace once their rows have expired.
     pub earlier: Vec<i64>,
-    /// The table's newest day, if that lies beyond a jump which no admin has confirmed.
+    /// The table's newest day, if that lies beyond a jump which no admin has confirmed. It is `day` itself if one just has.
     pub jumped_to: Option<i64>,
 }
 
 impl Reckoning {
-    const DAYS_REMEMBERED: usize = 16;
+    const DAYS_REMEMBERED: usize = 32;
+
+    pub fn is_just_confirmed(&self) -> bool {
+        self.jumped_to == Some(self.day)
+    }
 
     pub fn moved_to(&self, day: i64) -> Self {
         let mut earlier: Vec<_> =

@@ -72,7 +72,11 @@ pub struct Jump {
 
 impl Jump {
     fn of(table: &Table, snapshot: &Snapshot) -> Option<Self> {
-        let reckoning = table.retention.as_ref().and(snapshot.reckonings.get(&table.id))?;
+        let reckoning = table
+            .retention
+            .as_ref()
+            .and(snapshot.reckonings.get(&table.id))
+            .filter(|it| !it.is_just_confirmed())?;
         let date = |day: i64| Some(date32_to_datetime(day.try_into().ok()?)?.date().to_string());
         Some(Self { from: date(reckoning.day)?, to: date(reckoning.jumped_to?)? })
     }

@@ -523,8 +523,9 @@ fn no_rows(schema: SchemaRef) -> Source {
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
     let retention = table.retention.as_deref().map(ballpark_plan::with_units);
-    for (option, value) in [("newest_day", &table.newest_day), ("retention", &retention)] {
-        let Some(value) = value else { continue };
+    // Going over the same days again gives the table its pace.
+    let days = table.earlier_days.iter().chain(&table.newest_day).map(|day| ("newest_day", day));
+    for (option, value) in Vec::from_iter(days.chain(retention.iter().map(|it| ("retention", it)))) {
         let (name, value) = (quoted(&table.definition.name), value.replace('\'', "''"));
         client.execute(format!("ALTER TABLE {name} SET ({option} = '{value}')")).await?;
     }

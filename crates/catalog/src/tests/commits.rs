@@ -265,6 +265,18 @@ async fn history_is_kept_from_before_an_undone_load_while_one_that_came_after_it
     assert_eq!(needed, [first - 1, second.version]);
 }
 
+#[tokio::test]
+async fn an_undo_is_refused_if_its_load_leaves_the_history_before_its_commit() {
+    let (_dir, catalog) = cluster().await;
+    let now = catalog.commit(load(&catalog, Some("first"), &segment(5, &[0, 2]))).await.unwrap();
+    let correction =
+        Correction { undone_load: Some("first".into()), ..Correction::of(&now.tables["t"]) }.into();
+    let (begun, added, remembered_files) = (now.version, Vec::new(), Default::default());
+    catalog.forget_older_than(Duration::ZERO).await.unwrap();
+    let undo = Change::Correct { correction, begun, added, remembered_files, rewrite: None };
+    assert_eq!(refusal(&catalog, undo).await, "conflict");
+}
+
 /// A refusal would have the files of a committed load cleared away.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_commit_that_checkpoints_overtake_is_never_refused() {

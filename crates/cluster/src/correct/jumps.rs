@@ -11,6 +11,9 @@ const WEEK: i64 = 7;
 const QUARTER: i64 = 92;
 /// No longer gap is a table's pace.
 const YEAR: i64 = 366;
+/// How many of the latest gaps can be precedents, and how many tell a table's present pace.
+const PRECEDENTS: usize = 16;
+const LATEST: usize = 5;
 
 /// The longest gap that needs no precedent.
 pub(super) fn free_gap(days_kept: i64) -> i64 {
@@ -39,17 +42,50 @@ pub(super) fn through(days: impl Iterator<Item = i64>) -> Option<Reckoning> {
     days.map(|day| Reckoning { day, ..Reckoning::default() }).reduce(|so_far, next| so_far.moved_to(next.day))
 }
 
-/// Only the gaps that the reckoning itself has passed are precedents. Rows that come or go behind it are none.
-fn usual_gap(reckoning: &Reckoning) -> i64 {
-    let days = reckoning.earlier.iter().chain([&reckoning.day]);
-    let gaps = days.tuple_windows().map(|(earlier, later)| later - earlier).sorted().rev().collect_vec();
+/// The newest first. Only the gaps that the reckoning itself has passed are precedents. Rows that come or go behind it are none.
+fn gaps(reckoning: &Reckoning) -> Vec<i64> {
+    let days = reckoning.earlier.iter().chain([&reckoning.day]).rev();
+    days.tuple_windows().map(|(later, earlier)| later - earlier).collect()
+}
+
+fn longest_precedent(gaps: &[i64]) -> i64 {
+    let gaps = gaps.iter().copied().take(PRECEDENTS).sorted().rev().collect_vec();
     let longest = |most: i64, nth: usize| gaps.iter().copied().filter(|gap| *gap <= most).nth(nth);
     // The longest may itself have been a jump, so a gap must recur, and a long one twice. A young table has only its first.
     longest(QUARTER, 1).or(longest(QUARTER, 0)).max(longest(YEAR, 2)).unwrap_or(0)
 }
 
+/// A precedent says that such a gap has been, and not that one is due. That takes a table which is about so sparse at present, or
+/// whose days have come in runs of one length, as weekdays do. Ten days in a row after two late rows are neither.
+fn is_due(gap: i64, gaps: &[i64]) -> bool {
+    let latest = &gaps[..gaps.len().min(LATEST)];
+    let is_sparse = 2 * latest.iter().filter(|it| 4 * **it >= gap).count() > latest.len();
+    let runs = gaps.split(|it| 3 * it > gap).map(|run| run.len() + 1).collect_vec();
+    let (shortest, longest) = runs.iter().copied().take(3).minmax().into_option().unwrap_or_default();
+    // Where the oldest run began says little, so a long gap after a long run needs three whole runs.
+    is_sparse || longest <= 2 * shortest && (runs.len() > 3 || longest <= 2 || gap <= WEEK)
+}
+
+/// Whether only an admin can take the reckoning to this day in one step.
+pub(super) fn is_jump(from: &Reckoning, day: i64, days_kept: i64) -> bool {
+    let (gap, gaps) = (day - from.day, gaps(from));
+    gap > free_gap(days_kept) && (gap > 2 * longest_precedent(&gaps) || !is_due(gap, &gaps))
+}
+
+/// Where a reckoning stands among these `days`, each with its number of rows, as for [`first_day`].
+///
+/// One whose own day has no rows left does not vouch for whatever lies before it: those may be other rows, with strays of their
+/// own. It goes back to a day that it has come by, or else begins anew.
+pub(super) fn reckon(from: &Reckoning, days: &[(i64, i64)], days_kept: i64) -> Reckoning {
+    let passed = &days[..days.partition_point(|(day, _)| *day <= from.day)];
+    let is_known = |day: &i64| from.day - day <= free_gap(days_kept) || from.earlier.contains(day);
+    let start = passed.iter().map(|(day, _)| *day).rfind(is_known).max(first_day(passed, days_kept));
+    let days = days.iter().map(|(day, _)| *day).collect_vec();
+    follow(&from.moved_to(start.unwrap_or(from.day)), &days, days_kept)
+}
+
 /// Moves the reckoning as far as it may go among `days`, which are those with rows, in order and up to today.
-pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
+fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
     let (passed, ahead) = days.split_at(days.partition_point(|day| *day <= from.day));
     // Deleting the rows before a jump, as to load them again, does not confirm it.
     let mut reached = passed.last().map_or(from.moved_to(from.day), |day| from.moved_to(*day));
@@ -57,7 +93,7 @@ pub(super) fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckonin
         reached = through(passed.iter().copied()).unwrap_or(reached);
     }
     for &day in ahead {
-        if day - reached.day > free_gap(days_kept).max(2 * usual_gap(&reached)) {
+        if is_jump(&reached, day, days_kept) {
             return Reckoning { jumped_to: days.last().copied(), ..reached };
         }
         reached = reached.moved_to(day);
@@ -99,6 +135,22 @@ mod tests {
         assert_eq!(first(&[(0..1, 200), (1500..1600, 1)]), 1599);
         assert_eq!(first(&[(0..30, 1), (1500..1530, 1)]), 1529);
         assert_eq!(first(&[(0..900, 1), (914..950, 1)]), 949);
+    }
+
+    #[test]
+    fn a_precedent_counts_only_while_the_table_keeps_its_rhythm() {
+        let is_held = |days: &[i64], next| is_jump(&through(days.iter().copied()).unwrap(), next, 30);
+        for run in 3..40 {
+            for old in [&[-130, -60][..], &[-270, -180, -90], &[-1095, -730, -365]] {
+                assert!(is_held(&[old, &Vec::from_iter(0..run)].concat(), run + 60));
+            }
+            assert!(is_held(&Vec::from_iter((0..run).chain(80..80 + run)), 140 + run));
+        }
+        for run in 1..=10 {
+            let months = Vec::from_iter((0..6).flat_map(|month| 30 * month..30 * month + run));
+            assert!(!is_held(&months, 180));
+        }
+        assert!(!is_held(&[0, 9, 31, 34, 52, 60, 73, 75], 101));
     }
 
     #[test]

@@ -12,6 +12,7 @@
 mod attempts;
 mod files;
 mod jumps;
+mod recount;
 mod replay;
 mod retention;
 mod undo;

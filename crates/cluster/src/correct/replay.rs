@@ -18,6 +18,7 @@ use ballpark_plan::Rewrite;
 use ballpark_storage::SegmentId;
 
 use super::builds;
+use super::recount::Reckoned;
 use super::undo::{Segments, last_seen, too_late};
 use crate::Coordinator;
 use crate::load::{Build, Delivery};
@@ -97,6 +98,8 @@ pub(super) struct Replay<'a> {
     /// The version that it started from, and those of the revisions that have been made again.
     done: Vec<u64>,
     segments: Segments,
+    /// From where the last expiry that was counted anew has counted.
+    pub reckoned: Option<Reckoned>,
     /// They keep the sweep from what they have built.
     deliveries: Vec<Delivery<'a, Coordinator>>,
 }
@@ -110,8 +113,8 @@ pub(super) struct Without<'a> {
     /// The table then, if the next revision was a load that added columns. Those stay.
     pub narrower: Option<Arc<Table>>,
     pub others: &'a [Arc<Revision>],
-    /// The versions of the expiries to whose days only undone loads have led, each with the day from before those.
-    pub unfounded: &'a HashMap<u64, i64>,
+    /// The versions of the expiries to whose days undone loads may have led, each with the reckoning from before those.
+    pub unfounded: &'a HashMap<u64, Reckoned>,
 }
 
 impl Coordinator {
@@ -127,6 +130,7 @@ impl Coordinator {
         let versions: Vec<_> = [start].into_iter().chain(others.iter().map(|it| it.version)).collect();
         if replay.done.is_empty() || !versions.starts_with(&replay.done) {
             (replay.done, replay.segments) = (vec![start], last_seen(before.keys(), history)?);
+            replay.reckoned = None;
             if let Some(narrower) = narrower {
                 // An attempt that fails here must begin again.
                 let done = std::mem::take(&mut replay.done);
@@ -144,13 +148,15 @@ impl Coordinator {
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, mut rewrite) in waiting.iter().zip(rewrites) {
-            let counted_from = counted_from(revision);
+            let (counted_from, mut reckoned) = (counted_from(revision), replay.reckoned.clone());
             if let Some(day) = counted_from {
                 let rest = self.with_segments(table, &replay.segments, now).await;
-                let latest = unfounded.get(&revision.version).copied();
-                if latest.is_some() || !self.has_row_of(&rest, day, now).await? {
-                    let recounted = self.recounted(revision, &rest, latest.unwrap_or(day)).await?;
+                let from = unfounded.get(&revision.version).map(|from| reckoned.as_ref().unwrap_or(from));
+                if from.is_some() || !self.has_row_of(&rest, day, now).await? {
+                    let (reached, recounted) =
+                        self.recounted((revision, day), from.cloned(), &rest, now).await?;
                     rewrite = recounted.map(|rewrite| Recorded { rewrite, apart: None });
+                    reckoned = Some(reached);
                 }
             }
             if let Some(Recorded { rewrite, apart }) = rewrite {
@@ -179,6 +185,7 @@ impl Coordinator {
                 replay.deliveries.push(delivery);
             }
             replay.segments.extend(last_seen(&revision.loaded, history)?);
+            replay.reckoned = reckoned;
             replay.done.push(revision.version);
         }
         Ok(replay.segments.clone())

@@ -15,18 +15,15 @@ use arrow::array::AsArray;
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, date32_to_datetime};
-use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Stored, Table};
+use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Table};
 use ballpark_error::{Error, Result};
-use ballpark_plan::Rewrite;
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::replay::counted_from;
 use super::{Besides, jumps};
-use crate::load::Delivery;
 use crate::{Coordinator, exact};
 
 /// Segments that are out of reach hold up the other tables for no longer.
@@ -59,11 +56,11 @@ struct Found {
 }
 
 impl Expiry {
-    fn of(table: &Table, today: i64) -> Option<Self> {
+    pub(super) fn of(table: &Table, today: i64) -> Option<Self> {
         Self::under(table.retention.clone()?, table, today)
     }
 
-    fn under(retention: String, table: &Table, today: i64) -> Option<Self> {
+    pub(super) fn under(retention: String, table: &Table, today: i64) -> Option<Self> {
         let column = table.schema.field(table.time_column?);
         let (mut known, mut unsure) = (None, Vec::new());
         for stored in table.segments.iter() {
@@ -80,13 +77,13 @@ impl Expiry {
     }
 
     /// The condition of the rows that are due, counting back from that day.
-    fn due_on(&self, day: i64) -> Option<String> {
+    pub(super) fn due_on(&self, day: i64) -> Option<String> {
         let Self { column, retention, .. } = self;
         Some(format!("{column} < CAST({} - INTERVAL '{retention}' AS DATE)", date_literal(day)?))
     }
 
     /// Roughly, and 0 for a spelling that only the planner knows.
-    fn days_kept(&self) -> i64 {
+    pub(super) fn days_kept(&self) -> i64 {
         let kept = parse_interval_month_day_nano(&self.retention).unwrap_or_default();
         i64::from(kept.months) * 30 + i64::from(kept.days) + kept.nanoseconds / NANOSECONDS_IN_DAY
     }
@@ -96,7 +93,7 @@ impl Expiry {
     }
 }
 
-fn date_literal(day: i64) -> Option<String> {
+pub(super) fn date_literal(day: i64) -> Option<String> {
     let date = date32_to_datetime(day.try_into().ok()?)?.date();
     // Other years are written with a sign.
     Some(format!("DATE '{date}'")).filter(|literal| !literal.contains("'-") && !literal.contains('+'))
@@ -157,14 +154,13 @@ impl Coordinator {
         };
         let has_same_jump = |was: &Reckoning| *was == last && last.jumped_to == Some(newest);
         let reckoning = match &found.followed {
-            _ if newest - last.day <= jumps::free_gap(expiry.days_kept()) => last.moved_to(newest),
+            _ if (newest - last.day).abs() <= jumps::free_gap(expiry.days_kept()) => last.moved_to(newest),
             Some((was, mark, _)) if has_same_jump(was) && *mark == table.last_loads[0] => last,
             Some((was, _, again)) if has_same_jump(was) && Instant::now() < *again => return Ok(None),
             _ => {
                 let began = Instant::now();
                 let days = self.days_with_rows(snapshot, table, expiry, None).await?;
-                let days = Vec::from_iter(days.into_iter().map(|(day, _)| day));
-                let followed = jumps::follow(&last, &days, expiry.days_kept());
+                let followed = jumps::reckon(&last, &days, expiry.days_kept());
                 found.followed =
                     Some((followed.clone(), table.last_loads[0], began + REST * began.elapsed()));
                 followed
@@ -196,7 +192,7 @@ impl Coordinator {
     }
 
     /// It begins as far back as the history goes, so that a jump is noticed though it came before the first pass.
-    async fn first_reckoning(&self, table: &Table, expiry: &Expiry) -> Result<Option<Reckoning>> {
+    pub(super) async fn first_reckoning(&self, table: &Table, expiry: &Expiry) -> Result<Option<Reckoning>> {
         let (oldest, revisions) = self.catalog.referenced().revisions(table.id);
         for version in
             [oldest.version].into_iter().chain(revisions.iter().map(|it| it.version)).collect::<Vec<_>>()
@@ -223,7 +219,7 @@ impl Coordinator {
     }
 
     /// In order, up to today, each with its number of rows.
-    async fn days_with_rows(
+    pub(super) async fn days_with_rows(
         &self,
         snapshot: &Snapshot,
         table: &Table,
@@ -248,89 +244,25 @@ impl Coordinator {
         Ok(days.zip(counts).collect())
     }
 
-    /// The reckoning from before a load, if the load's days may have led that on to this `day`.
-    pub(super) async fn led_on_from(
-        &self,
-        load: &Revision,
-        day: i64,
-        history: &History,
-    ) -> Result<Option<Reckoning>> {
-        let before = self.catalog.at(load.version - 1).await?;
-        let Some(table) = before.tables.values().find(|table| table.id == load.table_id) else {
-            return Ok(None);
-        };
-        let from = match before.reckonings.get(&table.id) {
-            Some(kept) => Some(kept.clone()),
-            None => self.reckoning_before_any_pass(&before, table, day - 1).await?,
-        };
-        let mut spans = load.loaded.iter().filter_map(|&id| table.days_of(&*history.last_seen(id)?));
-        Ok(from.filter(|from| from.day < day && spans.any(|(first, last)| first <= day && from.day < last)))
-    }
-
-    async fn reckoning_before_any_pass(
-        &self,
-        snapshot: &Snapshot,
-        table: &Table,
-        latest: i64,
-    ) -> Result<Option<Reckoning>> {
-        let rule = Expiry::under(table.retention.clone().unwrap_or_default(), table, latest);
-        let Some(rule) = rule else { return Ok(None) };
-        let Some(first) = self.first_reckoning(table, &rule).await? else { return Ok(None) };
-        let days = self.days_with_rows(snapshot, table, &rule, None).await?;
-        Ok(Some(jumps::follow(&first, &Vec::from_iter(days.iter().map(|it| it.0)), rule.days_kept())))
-    }
-
-    /// The day from before a load, if only the load's days may have led the reckoning on to that of a later expiry.
-    pub(super) async fn bridged_from(
-        &self,
-        load: &Revision,
-        expiry: &Revision,
-        history: &History,
-    ) -> Result<Option<i64>> {
-        let Some(day) = counted_from(expiry).filter(|_| load.version < expiry.version) else {
-            return Ok(None);
-        };
-        let Some(rule) = self.table_of(expiry).await.and_then(|then| Expiry::of(&then, day)) else {
-            return Ok(None);
-        };
-        let from = self.led_on_from(load, day, history).await?.map(|from| from.day);
-        Ok(from.filter(|from| day - from > jumps::free_gap(rule.days_kept())))
-    }
-
-    async fn table_of(&self, revision: &Revision) -> Option<Arc<Table>> {
-        let then = self.catalog.at(revision.version).await.ok()?;
-        then.tables.values().find(|table| table.id == revision.table_id).cloned()
-    }
-
-    /// An expiry as it would have been for these segments, counting from the last day up to `latest` that they are known to have.
-    pub(super) async fn recounted(
-        &self,
-        expiry: &Revision,
-        table: &Table,
-        latest: i64,
-    ) -> Result<Option<Rewrite>> {
-        let retention = self.table_of(expiry).await.and_then(|then| then.retention.clone());
-        let rule = retention.and_then(|retention| Expiry::under(retention, table, latest));
-        let Some(condition) = rule.and_then(|rule| rule.due_on(rule.known?)) else { return Ok(None) };
-        Ok(self.plan_deletion(&table.name, Some(&condition)).await?.rewrite)
-    }
-
-    /// Whether any of these segments has a row of that day. They need not be in the catalog.
-    pub(super) async fn has_row_of(&self, table: &Table, day: i64, now: &Snapshot) -> Result<bool> {
-        let (Some(at), Some(first), Some(next)) =
-            (table.time_column, date_literal(day), date_literal(day + 1))
-        else {
-            return Ok(false);
-        };
-        let spans_it =
-            |stored: &&Arc<Stored>| table.days_of(stored).is_some_and(|(a, b)| (a..=b).contains(&day));
-        let table =
-            Table { segments: table.segments.iter().filter(spans_it).cloned().collect(), ..table.clone() };
-        let column = quoted(table.schema.field(at).name());
-        let condition = format!("{column} >= {first} AND {column} < {next}");
-        let rewrite = self.plan_deletion(&table.name, Some(&condition)).await?.rewrite;
-        let rewrite = rewrite.ok_or_else(|| Error::bug("a DELETE has no rows to match"))?;
-        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
-        Ok(!self.examine(&table, &rewrite, &mut HashMap::new(), now, &delivery).await?.is_empty())
+    /// An admin confirms the rows that the table has. A day beyond those would confirm strays that are yet to come.
+    pub(crate) async fn confirmation(&self, snapshot: &Snapshot, table_id: u64, day: i64) -> Result<Change> {
+        let snapshot = Snapshot { viewpoint: None, ..snapshot.clone() };
+        let (mut day, mut from) = (day, snapshot.reckonings.get(&table_id).cloned());
+        if let Some(table) = snapshot.tables.values().find(|table| table.id == table_id)
+            && table.time_column.is_some_and(|at| table.schema.field(at).data_type().is_temporal())
+            && let Some(rule) = Expiry::under(String::new(), table, day)
+            && let Some(newest) = self.newest_day(&snapshot, table, &rule).await?
+        {
+            day = newest;
+            // It comes by the days in between, since they tell the table's pace.
+            if let Some(from) = from.as_mut().filter(|from| from.day + 1 < day) {
+                for (day, _) in self.days_with_rows(&snapshot, table, &rule, Some(from.day + 1)).await? {
+                    *from = from.moved_to(day);
+                }
+            }
+        }
+        let earlier = from.map(|from| from.moved_to(day).earlier).unwrap_or_default();
+        let reckoning = Reckoning { day, earlier, jumped_to: Some(day) };
+        Ok(Change::Reckon { table_id, reckoning })
     }
 }

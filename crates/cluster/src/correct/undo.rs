@@ -12,7 +12,6 @@ use std::sync::Arc;
 use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
-use futures::future::OptionFuture;
 
 use super::Attempts;
 use super::files::{self, FileChanges};
@@ -38,6 +37,7 @@ impl Coordinator {
                     .attempt_undo(table, table_id, load_id, &mut replay, attempts.mark, cancellation)
                     .await
                 {
+                    Err(error) if error.code == "snapshot_gone" => return Err(too_old()),
                     Err(error) => attempts.go_on_after(error, self, cancellation).await?,
                     done => return done,
                 }
@@ -87,9 +87,14 @@ impl Coordinator {
         let is_gone = |it: &&Arc<Revision>| {
             it.version == load.version || kept.binary_search_by_key(&it.version, |it| it.version).is_err()
         };
-        for gone in Vec::from_iter(revisions.iter().filter(is_gone)) {
+        let first = first_to_replay(&revisions, at);
+        // An earlier undo has already put the reckoning where it would have been.
+        for gone in Vec::from_iter(revisions[first.unwrap_or(at)..].iter().filter(is_gone)) {
             for expiry in &revisions {
-                let Some(before) = self.bridged_from(gone, expiry, &history).await? else { continue };
+                let Some(day) = counted_from(expiry).filter(|_| gone.version < expiry.version) else {
+                    continue;
+                };
+                let Some(before) = self.bridged_from(gone, (expiry, day), &history).await? else { continue };
                 unfounded.entry(expiry.version).or_insert(before);
                 are_stale |= gone.version == load.version;
             }
@@ -102,7 +107,7 @@ impl Coordinator {
         if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
             wanted.extend(replaced);
         } else {
-            let first = first_to_replay(&revisions, at).ok_or_else(too_old)?;
+            let first = first.ok_or_else(too_old)?;
             let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
             others.retain(|it| it.version != load.version);
             let without = Without {
@@ -132,22 +137,21 @@ impl Coordinator {
         // Nothing is cleared away after a failure, since earlier snapshots need these files. Nobody has looked after them
         // since they left the table, and they may take the place of the only sound copies of other loads' rows.
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition()).distrusting();
-        for (id, stored) in wanted.into_iter().filter(|(id, _)| table.segments.get(*id).is_none()) {
-            delivery.adopt(&[history.last_seen(id).unwrap_or(stored)], &now);
+        for (&id, stored) in wanted.iter().filter(|(id, _)| table.segments.get(**id).is_none()) {
+            delivery.adopt(&[history.last_seen(id).unwrap_or(stored.clone())], &now);
         }
         let (begun, added) = delivery.confirm_patiently().await?;
-        let change =
+        let mut change =
             Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
-        let reached = self
-            .catalog
-            .known()
-            .reckonings
-            .get(&table_id)
-            .map(|it| self.led_on_from(&load, it.day, &history));
-        let change = match OptionFuture::from(reached).await.transpose()?.flatten() {
-            Some(reckoning) => Change::Together(vec![change, Change::Reckon { table_id, reckoning }]),
-            None => change,
-        };
+        let known = self.catalog.known();
+        if let Some(reached) = known.reckonings.get(&table_id)
+            && let Some(from) = self.led_on_from(&load, reached.day, &history).await?
+        {
+            let (from, rest) =
+                (replay.reckoned.clone().unwrap_or(from), self.with_segments(table, &wanted, &now).await);
+            let reckoning = self.over_confirmed_jumps(from, known.version, &rest, &now).await?;
+            change = Change::Together(vec![change, Change::Reckon { table_id, reckoning }]);
+        }
         cancellation.begin_commit()?;
         self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
     }

@@ -142,7 +142,12 @@ impl Run {
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
-        match write {
+        let mut confirmation = None;
+        if let Write::Define { change: Change::Reckon { table_id, reckoning }, outcome } = write {
+            let change = coordinator.confirmation(&self.snapshot, *table_id, reckoning.day).await?;
+            confirmation = Some(Write::Define { change, outcome: outcome.clone() });
+        }
+        match confirmation.as_ref().unwrap_or(write) {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
             Write::SameLayout { outcome } => Ok(outcome.clone()),
             Write::Define { change: Change::CreateView { name, view, or_replace }, outcome }

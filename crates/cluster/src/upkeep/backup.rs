@@ -71,6 +71,9 @@ pub struct BackedUpTable {
     /// The date that its retention counts back from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_day: Option<String>,
+    /// The dates that it counted from before, oldest first, which show the table's pace. Older backups have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_days: Vec<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
 }
@@ -159,6 +162,8 @@ impl BackedUpTable {
             let is_note = key.ends_with(" end") && is_staged_by_a_load(&note.name);
             is_note.then(|| (key.to_owned(), note.provenance.files.clone().into_iter().collect()))
         });
+        let reckoning = history.latest().reckonings.get(&table.id);
+        let date = |day: &i64| Some(date32_to_datetime((*day).try_into().ok()?)?.date().to_string());
         Self {
             notes: notes.collect(),
             definition: table.definition(),
@@ -167,11 +172,8 @@ impl BackedUpTable {
             receipts,
             former,
             retention,
-            newest_day: history
-                .latest()
-                .reckonings
-                .get(&table.id)
-                .and_then(|it| Some(date32_to_datetime(it.day.try_into().ok()?)?.date().to_string())),
+            newest_day: reckoning.and_then(|it| date(&it.day)),
+            earlier_days: reckoning.iter().flat_map(|it| &it.earlier).filter_map(date).collect(),
             segments,
         }
     }

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Date32Type, Field, Schema};
-use ballpark_catalog::{Change, Reckoning, Snapshot, Table};
+use ballpark_catalog::{Change, PUBLIC, Reckoning, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_sql::capitals::require_same_column;
+use ballpark_sql::may_name;
 use ballpark_sql::normalize;
 use ballpark_sql::quoted;
 use ballpark_sql::shorthand::text_of;
@@ -66,6 +67,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
             AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
                 becomes.name = target(name, snapshot)?;
                 snapshot.latest_access().require_no_new_readers(&table.name, &becomes.name)?;
+                require_no_new_lender(&table.name, &becomes.name, snapshot)?;
             }
             _ => return Err(unsupported(FORM)),
         }
@@ -123,7 +125,7 @@ pub fn with_units(interval: &str) -> String {
 fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Result<Write> {
     let retention = match options {
         [SqlOption::KeyValue { key, value }] if normalize(key) == "newest_day" => {
-            return confirm_newest_day(table, &text_of(value).unwrap_or_default(), snapshot);
+            return confirm_newest_day(table, &text_of(value).unwrap_or_default());
         }
         [SqlOption::KeyValue { key, value }] if normalize(key) == "retention" => match text_of(value) {
             None if value.to_string() != "NULL" => return Err(unsupported(FORM)),
@@ -159,13 +161,24 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
 }
 
 /// An admin's word that the table's rows up to this day are rightly dated, so that its retention may count from them.
-fn confirm_newest_day(table: &Table, date: &str, snapshot: &Snapshot) -> Result<Write> {
+/// Whoever runs it moves the day back to the last of those rows.
+fn confirm_newest_day(table: &Table, date: &str) -> Result<Write> {
     let no_date = |_| Error::user("bad_value", "newest_day takes a date, such as '2026-04-01'");
     let day = Date32Type::from_naive_date(date.parse().map_err(no_date)?).into();
-    let reckoning = snapshot
-        .reckonings
-        .get(&table.id)
-        .map_or(Reckoning { day, ..Reckoning::default() }, |it| it.moved_to(day));
+    let reckoning = Reckoning { day, ..Reckoning::default() };
     let outcome = format!("the retention of {} may count back from {date}", table.name);
     Ok(Write::Define { change: Change::Reckon { table_id: table.id, reckoning }, outcome })
+}
+
+/// An admin's view lends whatever bears the names in it. One that was made of a more open name was not meant to share this table.
+fn require_no_new_lender(old: &str, new: &str, snapshot: &Snapshot) -> Result<()> {
+    let [readers, of_new] = [old, new].map(|name| snapshot.latest_access().readers_of(name));
+    let is_more_open = !readers.contains(PUBLIC) && !of_new.is_subset(readers);
+    let mut views = snapshot.views.iter();
+    let Some((view, _)) = views.find(|(_, view)| is_more_open && view.is_an_admins() && may_name(view, new))
+    else {
+        return Ok(());
+    };
+    let what = format!("the view {view} reads {new}, and would share the rows of {old}, which is closed");
+    Err(Error::user("bad_request", format!("{what}; drop the view, or first close the name {new} as far")))
 }
