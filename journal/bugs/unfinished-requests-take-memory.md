@@ -13,3 +13,6 @@
 **Cost.** A user who is at that limit is refused requests of over 16 KiB. Shorter ones are not counted, and nor are loads.
 
 **Who tried to break it.** A third engineer, who did not write it, held long names of statements, portals and savepoints, long settings, lists of formats and descriptions of wide tables. Those stayed under 280 MiB. [Cursors and unread answers](cursors-take-memory.md) did not. The first is fixed, and the second is open.
+
+**Later (W36).** A load's schema, and the bodies of `import` and `publish`, were read before any turn and not counted. They are, as is 16 KiB for each HTTP request that waits for its body, and short requests are refused beyond an eighth.
+Batches of over 1 MiB wait for room in another eighth. The same test has those ways. A single batch may still be 256 MiB.

@@ -27,6 +27,7 @@ class Provider:
         app, self.key = flask.Flask(__name__), Ed25519PrivateKey.generate()
         self.server = make_server("127.0.0.1", 0, app, threaded=True)
         self.url, self.claims, self.info = f"http://127.0.0.1:{self.server.port}", {}, {}
+        self.refresh_token: str | None = None
         endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
         discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
         key = {"kty": "OKP", "crv": "Ed25519", "x": encoded(self.key.public_key().public_bytes_raw())}
@@ -38,9 +39,13 @@ class Provider:
     def token(self) -> tuple[dict, int]:
         if unquote_plus(flask.request.authorization.password) != SECRET:
             return {"error": "invalid_client"}, 401
+        if flask.request.form.get("refresh_token", self.refresh_token) != self.refresh_token:
+            return {"error": "invalid_grant"}, 400
+        self.refresh_token = self.refresh_token and f"{self.refresh_token}+"
+        tokens = {"access_token": "pass", "refresh_token": self.refresh_token, "expires_in": 1}
         claims = {"iss": self.url, "aud": "ballpark", "sub": "ada", "exp": int(time.time()) + 3600, **self.claims}
         signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims))
-        return {"access_token": "pass", "id_token": f"{signed}.{encoded(self.key.sign(signed.encode()))}"}, 200
+        return {**tokens, "id_token": f"{signed}.{encoded(self.key.sign(signed.encode()))}"}, 200
 
     def user_info(self) -> tuple[dict, int]:
         if self.info is None or flask.request.authorization.token != "pass":
@@ -61,11 +66,20 @@ def url(tmp_path_factory: pytest.TempPathFactory, provider: Provider) -> Iterato
     folder = tmp_path_factory.mktemp("strict")
     (folder / "secret").write_text(SECRET)
     flags = [f"issuer={provider.url}", "client-id=ballpark", f"secret-file={folder}/secret"]
-    flags += ["role=pricing=loader,ada@example.com=reader"]
+    flags += ["role=pricing=loader,ada@example.com=reader,bo@example.com=admin"]
     cluster = Cluster(folder / "cluster")
     cluster.manage("up", "--workers=1", *(f"--coordinator-flag=--oidc-{flag}" for flag in flags))
     yield cluster.urls[0]
     cluster.manage("down")
+
+
+def sign_in(provider: Provider, url: str, claims: dict, info: dict | None) -> dict:
+    begun = requests.get(f"{url}/sign-in", {"console": url}, allow_redirects=False, timeout=60)
+    asked = dict(parse_qsl(urlsplit(begun.headers["location"]).query))
+    provider.claims, provider.info = {"nonce": asked["nonce"], **claims}, info
+    reply, cookie = {"code": "any", "state": asked["state"]}, {"Cookie": begun.headers["set-cookie"].split(";")[0]}
+    ended = requests.get(asked["redirect_uri"], reply, headers=cookie, allow_redirects=False, timeout=60)
+    return dict(parse_qsl(urlsplit(ended.headers["location"]).fragment))
 
 
 @pytest.mark.parametrize(
@@ -87,14 +101,39 @@ def url(tmp_path_factory: pytest.TempPathFactory, provider: Provider) -> Iterato
 def test_a_sign_in_ends_in_a_role_or_a_reason(
     provider: Provider, url: str, claims: dict, info: dict | None, outcome: str
 ) -> None:
-    begun = requests.get(f"{url}/sign-in", {"console": url}, allow_redirects=False, timeout=60)
-    asked = dict(parse_qsl(urlsplit(begun.headers["location"]).query))
-    provider.claims, provider.info = {"nonce": asked["nonce"], **claims}, info
-    reply, cookie = {"code": "any", "state": asked["state"]}, {"Cookie": begun.headers["set-cookie"].split(";")[0]}
-    ended = requests.get(asked["redirect_uri"], reply, headers=cookie, allow_redirects=False, timeout=60)
-    told = dict(parse_qsl(urlsplit(ended.headers["location"]).fragment))
+    told = sign_in(provider, url, claims, info)
     if "token" in told:
         me = requests.get(f"{url}/v1/me", headers={"Authorization": f"Bearer {told['token']}"}, timeout=60)
         assert me.json()["role"] == outcome
     else:
         assert outcome in str(told)
+
+
+def test_somebody_whose_groups_are_not_told_escapes_no_limit(provider: Provider, url: str) -> None:
+    admin = {"Authorization": f"Bearer {sign_in(provider, url, {**ADA, 'email': 'bo@example.com'}, None)['token']}"}
+    ada = {**ADA, "groups": None}
+    for change, is_let_in in [("SET max_queries = 0", False), ("RESET max_queries", True)]:
+        sql = {"sql": f"ALTER USER contractors {change}"}
+        assert '"exact"' in requests.post(f"{url}/v1/query", json=sql, headers=admin, timeout=60).text
+        assert ("token" in sign_in(provider, url, ada, None)) == is_let_in
+        assert ("token" in sign_in(provider, url, {**ada, "_claim_names": {"groups": "elsewhere"}}, {})) == is_let_in
+        assert "token" in sign_in(provider, url, ada, {})
+
+
+@pytest.mark.parametrize("left", [["pricing"], None])
+def test_a_session_ends_once_the_provider_takes_one_of_its_groups(
+    provider: Provider, url: str, left: list | None
+) -> None:
+    def status() -> int:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+        return requests.get(f"{url}/v1/me", headers={"Authorization": f"Bearer {session}"}, timeout=60).status_code
+
+    provider.refresh_token, deadline = str(left), time.monotonic() + 30
+    session = sign_in(provider, url, {**ADA, "groups": ["pricing", "hr"]}, {})["token"]
+    while not str(provider.refresh_token).endswith("+++"):
+        assert status() == 200
+    provider.claims = {**ADA, "groups": left}
+    while status() != 401:
+        pass
+    provider.refresh_token = None

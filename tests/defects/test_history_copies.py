@@ -29,7 +29,9 @@ def replace_disk(cluster, name):
 
 def keepers(cluster):
     """The workers whose copies have all five."""
-    found = subprocess.run(["grep", "-sc", '"SELECT 7"', os.devnull, *copies(cluster)], capture_output=True, text=True)
+    found = subprocess.run(
+        ["grep", "-sc", '"SELECT 7"', os.devnull, *copies(cluster)], check=False, capture_output=True, text=True
+    )
     return sorted({line.split("/")[-3] for line in found.stdout.splitlines() if line.endswith(":5")})
 
 

@@ -8,7 +8,7 @@ import time
 import pytest
 from harness import Refused, eventually
 from sources import answer
-from test_present_rights import company, issue, may, provider  # noqa: F401
+from test_present_rights import company, issue, may, provider, visit, with_payroll  # noqa: F401
 
 SMALL = "--workers 1 --partitions 1"
 
@@ -44,7 +44,6 @@ def two_files(up):
     return cluster, file, lou
 
 
-@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
 def test_PE06_a_view_stops_lending_everywhere_once_its_authors_token_is_revoked(two_files):
     cluster, file, lou = two_files
     cluster.sql("CREATE VIEW mine AS SELECT pay FROM payroll", token=lou)
@@ -54,7 +53,6 @@ def test_PE06_a_view_stops_lending_everywhere_once_its_authors_token_is_revoked(
     eventually(lambda: not may(cluster, ada, "SELECT pay FROM mine"), 5)
 
 
-@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
 def test_PE07_a_revocation_holds_everywhere_though_its_coordinator_is_restarted_for_it(two_files):
     cluster, file, lou = two_files
     cluster.manage("stop", "coordinator-1")
@@ -93,7 +91,6 @@ def company_of_two(up, provider, tmp_path):  # noqa: F811
     return company.__wrapped__(lambda flags: up(f"{flags} --coordinators 2"), provider, tmp_path)
 
 
-@pytest.mark.xfail(strict=False, reason="see docs/known-issues.md")
 def test_PE13_a_coordinator_that_was_paused_gives_a_session_no_former_group(company_of_two):
     cluster, sign_in = company_of_two
     session = sign_in("staff", "hr")
@@ -124,3 +121,81 @@ def test_PE16_a_tokens_file_that_is_lost_and_begun_anew_locks_nobody_out_elsewhe
     cluster.run("token", "ada", "--file", file)
     time.sleep(4)
     assert is_served(cluster, cluster.token)
+
+
+def test_a_group_and_a_role_that_one_file_takes_away_are_gone_everywhere(two_files):
+    cluster, file, lou = two_files
+    whole = file.read_text()
+    file.write_text(whole.replace("lou loader", "lou reader").replace(" hr\n", "\n"))
+    eventually(lambda: not may(cluster, lou, "SELECT pay FROM payroll"), 20)
+    assert is_served(cluster, lou) and not may(cluster, lou, "CREATE TABLE t (id INT)")
+    file.write_text(whole)
+    eventually(lambda: may(cluster, lou, "SELECT pay FROM payroll"))
+    assert may(cluster, lou, "CREATE TABLE t (id INT)")
+
+
+def test_PE13_nor_does_it_export_a_table_to_that_session(company_of_two):
+    cluster, sign_in = company_of_two
+    session = sign_in("staff", "hr")
+    cluster.pause("coordinator-1")
+    assert sign_in("staff", "sales")
+    threading.Timer(1, cluster.resume, ["coordinator-1"]).start()
+    with pytest.raises(Refused):
+        cluster.http("POST", "/v1/export", {"table": "payroll"}, session, cluster.urls[1])
+
+
+def test_PE13_a_running_query_ends_once_its_user_loses_the_group(company):
+    cluster, sign_in = company
+    file, ask = cluster.dir / "credentials/tokens", "SELECT SUM(pay) FROM payroll"
+    tokens = [issue(cluster, "ada", "reader", "hr"), sign_in("staff", "hr"), issue(cluster, "lou", "reader", "hr", "x")]
+    cluster.pause("worker-0")
+    spared, of_session, of_token = queries = [cluster.updates(ask, token=token, seconds=30) for token in tokens]
+    assert [next(query)["state"] for query in queries] == ["running"] * 3
+    file.write_text(file.read_text().replace(" hr x", " x"))
+    # It is committed, though it cannot be acknowledged until the worker is back.
+    (signing_in := threading.Thread(target=sign_in, args=["staff"])).start()
+    assert [list(it)[-1]["error"]["code"] for it in (of_session, of_token)] == ["unauthenticated", "forbidden"]
+    cluster.resume("worker-0")
+    signing_in.join()
+    assert list(spared)[-1]["rows"] == [[100]]
+
+
+def test_a_session_with_too_many_groups_to_carry_is_still_in_them_all(company):
+    cluster, sign_in = company
+    session = sign_in("staff", *(groups := [f"team_{i:060}" for i in range(300)]))
+    cluster.sql(f"GRANT SELECT ON payroll TO {groups[7]}")
+    assert may(cluster, session, "SELECT pay FROM payroll")
+    cluster.sql(f"ALTER USER {groups[8]} SET max_queries = 0")
+    with pytest.raises(Refused, match="too_many_queries"):
+        cluster.sql("SELECT 1", token=session)
+
+
+def test_two_tabs_sign_in_at_once(company):
+    cluster, sign_in = company
+    assert sign_in("staff")
+    tabs = [visit("GET", f"{cluster.urls[0]}/sign-in?console={cluster.urls[0]}/") for _ in range(2)]
+    jar = dict(tab["Set-Cookie"].split(";")[0].split("=") for tab in tabs)
+    for tab in tabs:
+        back = visit("POST", tab["Location"], "sub=eve", **{"Content-Type": "application/x-www-form-urlencoded"})
+        done = visit("GET", back["Location"], Cookie="; ".join(map("=".join, jar.items())))
+        jar.pop(done["Set-Cookie"].split("=")[0], None)
+        assert "#token=" in done["Location"]
+
+
+def test_renaming_a_closed_table_does_not_put_it_under_a_view_of_an_open_one(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE TABLE plain AS SELECT 1 AS id, 0 AS pay")
+    cluster.sql("CREATE VIEW shared AS SELECT pay FROM plain")
+    cluster.sql("ALTER TABLE plain RENAME TO former")
+    with pytest.raises(Refused, match="would share the rows of payroll"):
+        cluster.sql("ALTER TABLE payroll RENAME TO plain")
+    cluster.sql("REVOKE SELECT ON plain FROM PUBLIC")
+    cluster.sql("ALTER TABLE payroll RENAME TO plain")
+    assert cluster.sql("SELECT pay FROM shared", token=cluster.tokens["reader"]) == [[100]]
+
+
+def test_OF05_a_session_that_has_ended_stays_so(company):
+    cluster, sign_in = company
+    plain, of_hr = sign_in("staff"), sign_in("staff", "hr")
+    assert sign_in("staff")
+    assert [is_served(cluster, it) for it in (sign_in("staff", "hr"), plain, of_hr)] == [True, True, False]

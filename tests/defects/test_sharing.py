@@ -883,20 +883,25 @@ def test_S33_no_way_in_cuts_long_statements_into_more_tokens_than_there_is_room_
     eventually(lambda: ask(cluster, f"SELECT 7 IN ({', '.join(map(str, range(20_000)))})", reader) == [[True]])
 
 
+LOAD, IMPORT = "/v1/tables/t/load", "/v1/tables/t/import"
+
+
 @pytest.mark.apart
-@pytest.mark.parametrize("way", ["/v1/export", "/v1/query", "unfinished message", "prepared statements"])
+@pytest.mark.parametrize("way", ["/v1/export", "/v1/query", "unfinished message", "prepared statements", LOAD, IMPORT])
 @pytest.mark.usefixtures("five_cores")
 def test_one_readers_unfinished_requests_cannot_take_a_coordinators_memory(up, way):
     def message(kind, body, missing=0):
         return kind + struct.pack(">I", len(body) + missing + 4) + body
 
     cluster = up(SMALL)
-    reader, text = cluster.tokens["reader"], b"x" * 1_000_000
+    reader, text = cluster.tokens["loader" if way in (LOAD, IMPORT) else "reader"], b"x" * 1_000_000
     head = f"POST {way} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {reader}\r\nContent-Length: 60000000\r\n\r\n".encode()
     greeting = message(b"", b"\0\3\0\0user\0any\0\0") + message(b"p", reader.encode() + b"\0")
     count, request = {
         "/v1/export": (16, head + text * 59),
         "/v1/query": (400, head + text * 2),
+        LOAD: (32, head + struct.pack("<iI", -1, 25_000_000) + text * 24),
+        IMPORT: (16, head + text * 59),
         "unfinished message": (400, greeting + message(b"Q", text * 2, missing=1)),
         "prepared statements": (100, greeting + b"".join(message(b"P", b"%d\0SELECT %s\0\0\0" % (at, text)) for at in range(7))),
     }[way]

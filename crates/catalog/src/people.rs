@@ -13,7 +13,7 @@ pub struct People {
     pub terms: Option<Terms>,
     /// The last of each of the provider's users.
     pub sign_ins: OrdMap<String, SignIn>,
-    /// Each with the coordinators whose files have lost it.
+    /// Tokens, and their groups and roles, each with the coordinators whose files have lost it. Also the groups that sign-ins have lost.
     pub revoked_tokens: OrdMap<Digest, BTreeSet<String>>,
 }
 
@@ -41,6 +41,13 @@ pub enum PeopleChange {
 }
 
 impl People {
+    /// It may say no for two that are equal.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.sign_ins.ptr_eq(&other.sign_ins)
+            && self.revoked_tokens.ptr_eq(&other.revoked_tokens)
+            && self.terms.map(|it| it.changes) == other.terms.map(|it| it.changes)
+    }
+
     pub(crate) fn apply(&mut self, change: PeopleChange) {
         match change {
             PeopleChange::Terms { digest, day } => {

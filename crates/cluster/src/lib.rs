@@ -21,7 +21,7 @@ mod witness;
 mod worker;
 
 pub use access::history::{HistoryEntry, require_history_columns};
-pub use access::{Caller, Directory, Role, TokenUsers, read_setting};
+pub use access::{Caller, Credential, Directory, Role, TokenUsers, read_setting};
 pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
 pub use cancellation::Cancellation;
 pub use coordinator::{Coordinator, CoordinatorOptions};

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
@@ -31,8 +31,14 @@ const MAX_STRANGERS: usize = 4096;
 const MAX_HEAVY: usize = 128;
 /// A stranger is heavy once it has sent more than this, which is enough for a handshake and any token.
 const LIGHT_BYTES: usize = 16 << 10;
-/// What a request holds is counted in these, so a short one is never refused for its user's long ones.
-const HELD_UNIT: usize = 16 << 10;
+/// What a request holds is counted in these, so that most take no lock.
+const HELD_UNIT: usize = 1 << 10;
+/// Requests that hold less have twice the room, so that none is refused for its user's long ones.
+const SHORT_BYTES: usize = REQUEST_BYTES + (16 << 10);
+/// What an HTTP request holds while it waits for its body.
+pub const REQUEST_BYTES: usize = 16 << 10;
+/// A user has only a few loads under way, so shorter messages of those need no bound of their own.
+const SHORT_MESSAGE_BYTES: usize = 1 << 20;
 /// Long enough for a guest that has only just come to send the query that it came with.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A Flight client that has its rows connects once more, to close its statement, and fails if it cannot.
@@ -49,6 +55,8 @@ pub struct Door {
     held: Mutex<HashMap<String, usize>>,
     /// The same of the rows that each user's cursors have yet to give.
     unfetched: Mutex<HashMap<String, usize>>,
+    /// The KiB that are left to the long messages of each user's loads.
+    arriving: Mutex<HashMap<String, Weak<Semaphore>>>,
     /// With so many guests, the places are nearly gone.
     crowd: usize,
     closing: CancellationToken,
@@ -100,7 +108,7 @@ impl Held {
         }
         let (mut held, most) = (self.door.held.lock(), ballpark_memory::total() / 16);
         let all = held.get(&self.user).unwrap_or(&0) - self.bytes + bytes;
-        if all > most {
+        if bytes > self.bytes && all > if bytes < SHORT_BYTES { 2 * most } else { most } {
             let what =
                 format!("{}'s requests and prepared statements hold {} MiB here", self.user, most >> 20);
             return Err(Error::transient("overloaded", format!("{what}; send fewer at once, or close some")));
@@ -111,6 +119,23 @@ impl Held {
         };
         self.bytes = bytes;
         Ok(())
+    }
+
+    /// Waits until its user's other loads leave room for a message, within an eighth of the memory. A longer one comes alone.
+    pub async fn room_for_rows(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        if bytes <= SHORT_MESSAGE_BYTES {
+            return None;
+        }
+        let most = (ballpark_memory::total() / 8) >> 10;
+        let room = {
+            let mut all = self.door.arriving.lock();
+            all.retain(|_, room| room.strong_count() > 0);
+            let known = all.entry(self.user.clone()).or_default();
+            let room = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(most)));
+            *known = Arc::downgrade(&room);
+            room
+        };
+        room.acquire_many_owned((bytes >> 10).min(most) as u32).await.ok()
     }
 }
 
@@ -166,6 +191,7 @@ impl Door {
             by_user: Mutex::default(),
             held: Mutex::default(),
             unfetched: Mutex::default(),
+            arriving: Mutex::default(),
             crowd: (files / 2).min(MAX_GUESTS.into()) as usize * 9 / 10,
             closing,
             last_orders: CancellationToken::new(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_catalog::{QUERY_HISTORY, Setting};
 use ballpark_cluster::{
-    Caller, Coordinator, Directory, LoadRequest, Loaded, QueryRequest, Role, Rows, Update,
+    Caller, Coordinator, Credential, Directory, LoadRequest, Loaded, QueryRequest, Role, Rows, Update,
 };
 use ballpark_error::{Error, Result};
 use futures::StreamExt;
@@ -17,7 +17,7 @@ use crate::earshot::Earshot;
 use crate::metrics::Metrics;
 use crate::oidc::Oidc;
 use crate::precision::Precision;
-use crate::tokens::Tokens;
+use crate::tokens::{InForce, Tokens};
 
 pub const MAX_SQL_BYTES: usize = 1 << 20;
 /// What every way in can carry. HTTP/2 has 16 KiB for all of a request's headers.
@@ -70,8 +70,23 @@ impl Gateway {
         }
     }
 
-    pub fn authenticate(&self, token: &str) -> Result<Caller> {
-        self.caller(token).inspect_err(|error| self.metrics.refused(error))
+    pub fn authenticate(self: &Arc<Self>, token: &str) -> Result<Caller> {
+        let judged_by = self.coordinator.catalog.known().people.clone();
+        let caller = self.caller(token).inspect_err(|error| self.metrics.refused(error))?;
+        let (gateway, token) = (self.clone(), token.to_owned());
+        let judge = Arc::new(move || gateway.authenticate(&token));
+        Ok(Caller { credential: Some(Credential { judged_by, judge }), ..caller })
+    }
+
+    pub(crate) fn tokens_in_force(&self) -> Result<Arc<InForce>> {
+        let people = &self.coordinator.catalog.known().people;
+        self.tokens.in_force(people, |right| self.coordinator.is_revoked_elsewhere(right, people))
+    }
+
+    /// `action` completes "may not ...".
+    pub async fn require_admin(&self, caller: &Caller, action: &str) -> Result<()> {
+        caller.require(Role::Admin, action)?;
+        caller.as_of(&*self.coordinator.catalog.latest().await?)?.require(Role::Admin, action)
     }
 
     /// For all that is no statement. Those are refused as they are admitted, and go into the history with their SQL.
@@ -84,13 +99,14 @@ impl Gateway {
     }
 
     fn caller(&self, token: &str) -> Result<Caller> {
-        let users = self.tokens.users()?;
+        let tokens = self.tokens_in_force()?;
+        let users = tokens.users.clone();
         let session = self
             .oidc
             .as_ref()
             .and_then(|oidc| Some(oidc.apart_from(&users, oidc.session(token, &self.coordinator)?)));
-        let is_revoked = |hash: &str| self.coordinator.is_revoked_elsewhere(hash);
-        let mut caller = session.unwrap_or_else(|| self.tokens.authenticate(token, is_revoked))?;
+        let mut caller = session
+            .unwrap_or_else(|| tokens.authenticate(token, &self.coordinator.catalog.known().access))?;
         caller.needs_prefix |=
             self.oidc.as_ref().is_some_and(|oidc| oidc.has_group(&caller.name)) && !caller.name.contains('@');
         caller.directory = Some(Directory { users, has_provider: self.oidc.is_some() });
@@ -99,8 +115,8 @@ impl Gateway {
 
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
         caller.require(Role::Loader, "load")?;
-        let latest = self.coordinator.snapshot_to_read(false).await?;
-        caller.require_not_shut_out(&latest.access)?;
+        let (latest, caller) = self.coordinator.present_for(caller).await?;
+        caller.require(Role::Loader, "load")?;
         ballpark_sql::require_writable(table, &caller.sight_of(&latest, &latest))
     }
 

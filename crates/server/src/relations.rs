@@ -22,8 +22,8 @@ pub struct Relation {
 
 impl Gateway {
     pub async fn relations(&self, caller: &Caller) -> Result<Vec<Relation>> {
-        let snapshot = caller.with_own_changes(self.coordinator.snapshot_to_read(false).await?)?;
-        caller.require_not_shut_out(&snapshot.access)?;
+        let (snapshot, caller) = self.coordinator.present_for(caller).await?;
+        let (snapshot, caller) = (caller.with_own_changes(snapshot)?, &*caller);
         let (visible, all) = (caller.visible(&snapshot), caller.sight_of(&snapshot, &snapshot));
         let role = caller.role;
         self.coordinator.plan_aside(caller, move || Ok(list(&visible, &all.emptied(), role))).await

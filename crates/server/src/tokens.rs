@@ -14,7 +14,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ballpark_catalog::Viewer;
+use ballpark_catalog::{Access, People, Viewer};
 use ballpark_cluster::{Caller, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
@@ -29,8 +29,52 @@ pub struct Tokens {
 
 struct Known {
     edition: Edition,
-    callers: HashMap<String, Caller>,
-    users: Arc<TokenUsers>,
+    /// By their tokens' hashes.
+    lines: HashMap<String, Caller>,
+    /// What is left of those under these revocations.
+    in_force: Option<(People, Arc<InForce>)>,
+}
+
+/// The file, without the rights that other coordinators' files have lost.
+pub(crate) struct InForce {
+    /// Each as their line has them, and as they are.
+    callers: HashMap<String, (Caller, Caller)>,
+    pub users: Arc<TokenUsers>,
+}
+
+impl InForce {
+    fn new(lines: &HashMap<String, Caller>, is_revoked: impl Fn(&str) -> bool) -> Self {
+        let (mut callers, mut users) = (HashMap::new(), TokenUsers::new());
+        for (hash, line) in lines.iter().filter(|(hash, _)| !is_revoked(hash)) {
+            let mut caller = line.clone();
+            caller.groups.retain(|group| !is_revoked(&group_right(hash, group)));
+            let roles = role_rights(hash, line.role).take_while(|(_, right)| !is_revoked(right));
+            caller.role = roles.last().map_or(Role::Reader, |(role, _)| role);
+            users.entry(caller.name.clone()).or_default().extend(caller.grantees());
+            callers.insert(hash.clone(), (line.clone(), caller));
+        }
+        Self { callers, users: users.into() }
+    }
+
+    pub fn authenticate(&self, secret: &str, access: &Access) -> Result<Caller> {
+        let unknown = || Error::user("unauthenticated", "the token is missing, wrong, expired or revoked");
+        let (line, caller) = self.callers.get(&hash(secret)).ok_or_else(unknown)?;
+        // The other file may have put them in another group that is shut out, of which this one knows nothing.
+        if line.groups != caller.groups {
+            line.require_not_shut_out(access)?;
+        }
+        Ok(caller.clone())
+    }
+}
+
+fn group_right(hash: &str, group: &str) -> String {
+    format!("{hash} in {group}")
+}
+
+/// Those of the roles above a reader's, up to this one.
+fn role_rights(hash: &str, highest: Role) -> impl Iterator<Item = (Role, String)> {
+    let roles = ROLES.into_iter().skip(1).filter(move |(_, role)| *role <= highest);
+    roles.map(move |(name, role)| (role, format!("{hash} as {name}")))
 }
 
 /// A file's inode, its length, and when it last changed in any way. Unlike its time of modification, no copy can keep that.
@@ -64,26 +108,29 @@ impl Tokens {
         Ok(secret)
     }
 
-    pub(crate) fn users(&self) -> Result<Arc<TokenUsers>> {
+    /// All that the file can lose: each token's hash, and that with each of its groups and roles.
+    pub(crate) fn rights(&self) -> Result<HashSet<String>> {
         let mut known = self.known.lock();
         self.refresh(&mut known)?;
-        Ok(known.users.clone())
+        let mut rights: HashSet<_> = known.lines.keys().cloned().collect();
+        for (hash, line) in &known.lines {
+            rights.extend(line.groups.iter().map(|group| group_right(hash, group)));
+            rights.extend(role_rights(hash, line.role).map(|(_, right)| right));
+        }
+        Ok(rights)
     }
 
-    pub(crate) fn hashes(&self) -> Result<HashSet<String>> {
+    /// `is_revoked` is asked about each of the [`rights`](Self::rights), and must go by these `people`.
+    pub(crate) fn in_force(
+        &self,
+        people: &People,
+        is_revoked: impl Fn(&str) -> bool,
+    ) -> Result<Arc<InForce>> {
         let mut known = self.known.lock();
         self.refresh(&mut known)?;
-        Ok(known.callers.keys().cloned().collect())
-    }
-
-    /// `is_revoked` is asked about the token's hash.
-    pub(crate) fn authenticate(&self, secret: &str, is_revoked: impl Fn(&str) -> bool) -> Result<Caller> {
-        let mut known = self.known.lock();
-        self.refresh(&mut known)?;
-        let hash = hash(secret);
-        let caller = known.callers.get(&hash).filter(|_| !is_revoked(&hash)).cloned();
-        caller
-            .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
+        let Known { lines, in_force, .. } = &mut *known;
+        in_force.take_if(|(then, _)| !then.revoked_tokens.ptr_eq(&people.revoked_tokens));
+        Ok(in_force.get_or_insert_with(|| (people.clone(), InForce::new(lines, is_revoked).into())).1.clone())
     }
 
     fn refresh(&self, known: &mut Known) -> Result<()> {
@@ -132,17 +179,19 @@ fn read(path: &Path) -> Result<Known> {
         }
     }
     let groups: HashSet<_> = callers.values().flat_map(|it| it.groups.clone()).collect();
-    let mut users = TokenUsers::new();
     for caller in callers.values_mut() {
         caller.needs_prefix = groups.contains(&caller.name) && !caller.name.contains('@');
-        users.entry(caller.name.clone()).or_default().extend(caller.grantees());
     }
-    Ok(Known { edition, callers, users: users.into() })
+    Ok(Known { edition, lines: callers, in_force: None })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn holder(tokens: &Tokens, secret: &str) -> Result<Caller> {
+        tokens.in_force(&People::default(), |_| false)?.authenticate(secret, &Access::default())
+    }
 
     #[test]
     fn tokens_are_issued_and_revoked_without_reopening() {
@@ -151,18 +200,18 @@ mod tests {
         let first = Tokens::issue(&path, "ada", Role::Admin, &[]).unwrap();
         let tokens = Tokens::open(&path).unwrap();
         let second = Tokens::issue(&path, "bo", Role::Reader, &[]).unwrap();
-        assert_eq!(tokens.authenticate(&first, |_| false).unwrap().name, "ada");
-        assert_eq!(tokens.authenticate(&second, |_| false).unwrap().role, Role::Reader);
+        assert_eq!(holder(&tokens, &first).unwrap().name, "ada");
+        assert_eq!(holder(&tokens, &second).unwrap().role, Role::Reader);
 
         let text = fs::read_to_string(&path).unwrap();
         assert!(!text.contains(&first));
-        assert!(tokens.authenticate(&hash(&first), |_| false).is_err());
+        assert!(holder(&tokens, &hash(&first)).is_err());
         fs::write(&path, format!("# {text}")).unwrap();
-        assert_eq!(tokens.authenticate(&first, |_| false).unwrap_err().code, "unauthenticated");
-        assert!(tokens.authenticate(&second, |_| false).is_ok());
+        assert_eq!(holder(&tokens, &first).unwrap_err().code, "unauthenticated");
+        assert!(holder(&tokens, &second).is_ok());
 
         fs::write(&path, "nonsense").unwrap();
-        assert!(tokens.authenticate(&second, |_| false).is_err());
+        assert!(holder(&tokens, &second).is_err());
     }
 
     #[test]
@@ -171,9 +220,6 @@ mod tests {
         fs::write(&file, format!("ada admin {}", hash("secret"))).unwrap();
         let issued = Tokens::issue(file.path(), "bo", Role::Reader, &[]).unwrap();
         let tokens = Tokens::open(file.path()).unwrap();
-        assert!(
-            tokens.authenticate("secret", |_| false).is_ok()
-                && tokens.authenticate(&issued, |_| false).is_ok()
-        );
+        assert!(holder(&tokens, "secret").is_ok() && holder(&tokens, &issued).is_ok());
     }
 }

@@ -11,7 +11,7 @@ use ballpark_catalog::{
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::Directory;
+use super::{Credential, Directory};
 use crate::SnapshotId;
 
 /// Each role may do all that the ones before it may.
@@ -26,7 +26,7 @@ pub enum Role {
     Admin,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Caller {
     pub name: String,
     pub role: Role,
@@ -43,6 +43,9 @@ pub struct Caller {
     /// What was known of the other users when this one's token was shown.
     #[serde(skip)]
     pub directory: Option<Directory>,
+    /// `None` for the cluster itself.
+    #[serde(skip)]
+    pub credential: Option<Credential>,
     /// Where its request came from, for the history.
     #[serde(skip)]
     pub address: Option<String>,
@@ -67,6 +70,7 @@ impl Caller {
             address: None,
             issuer: Issuer::default(),
             directory: None,
+            credential: None,
             statement_timeout: None,
             snapshot: None,
             clock: Clock::default(),

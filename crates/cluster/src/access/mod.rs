@@ -5,6 +5,7 @@
 
 mod allowance;
 mod caller;
+mod credential;
 mod directory;
 pub(crate) mod history;
 mod people;
@@ -18,6 +19,7 @@ use ballpark_plan::{Avoided, Statement};
 
 pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
+pub use self::credential::Credential;
 pub use self::directory::{Directory, TokenUsers};
 pub(crate) use self::statements::lists_projections;
 pub use self::statements::read as read_setting;
@@ -48,7 +50,8 @@ pub(crate) fn plan(
 impl Coordinator {
     /// The caller's own, and those shared with their groups.
     pub async fn saved_queries(&self, caller: &Caller) -> Result<Vec<SavedQuery>> {
-        let access = self.catalog.latest().await?.access.clone();
+        let latest = self.catalog.latest().await?;
+        let (access, caller) = (&latest.access, caller.as_of(&latest)?);
         let is_seen = |it: &&SavedQuery| {
             it.owner == caller.name || it.team.as_ref().is_some_and(|team| caller.is(team))
         };

@@ -1,9 +1,9 @@
 //! Telling the catalog, and so every coordinator, of sign-ins and of revoked tokens.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use ballpark_catalog::{Change, Digest, PeopleChange, SignIn};
+use ballpark_catalog::{Change, Digest, GROUP, People, PeopleChange, SignIn};
 use ballpark_error::Result;
 
 use crate::{Caller, Coordinator};
@@ -35,25 +35,63 @@ impl Coordinator {
     pub async fn record_sign_in(&self, user: &Caller, has_role: bool) -> Result<()> {
         let sign_in =
             SignIn { day: today(), groups: user.groups.iter().map(|it| self.digest_of(it)).collect() };
-        let last = self.catalog.latest().await?.people.sign_ins.get(&user.name).cloned();
-        if last.as_ref().map_or(!has_role, |last| *last == sign_in) {
+        let people = self.catalog.latest().await?.people.clone();
+        let last = people.sign_ins.get(&user.name);
+        if last.map_or(!has_role, |last| *last == sign_in) {
             return Ok(());
         }
-        let has_lost_any = last.is_some_and(|last| !last.groups.is_subset(&sign_in.groups));
-        self.catalog
-            .commit(Change::People(PeopleChange::SignIn { user: user.name.clone(), sign_in }))
-            .await?;
-        if has_lost_any { self.witness_nothing().await } else { Ok(()) }
+        let lost = last.map(|last| &last.groups - &sign_in.groups).unwrap_or_default();
+        let signing_in = Change::People(PeopleChange::SignIn { user: user.name.clone(), sign_in });
+        if lost.is_empty() {
+            return self.catalog.commit(signing_in).await.map(drop);
+        }
+        // The sessions that this ends must stay so, even if the user gets the groups back.
+        let number = self.losses_of(&user.name, &people);
+        let lost =
+            lost.iter().map(Some).chain([None]).map(|group| self.loss(&user.name, number, group)).collect();
+        let ending = PeopleChange::Tokens { coordinator: self.name.clone(), lost, regained: Vec::new() };
+        self.catalog.commit(Change::Together(vec![signing_in, Change::People(ending)])).await?;
+        self.witness_nothing().await
     }
 
-    /// Whether a session has a group that its user lacked at their last sign-in.
-    pub fn has_former_groups(&self, session: &Caller) -> bool {
+    /// Stands among the revocations for the time with this number at which a user lost groups, or for one of those groups.
+    fn loss(&self, user: &str, number: usize, group: Option<&Digest>) -> Digest {
+        let loss = [&(number as u64).to_le_bytes()[..], group.unwrap_or(&[0; 32]), user.as_bytes()];
+        self.catalog.signer().sign("loss of groups", &loss.concat())
+    }
+
+    /// How often a user has lost groups.
+    pub fn losses_of(&self, user: &str, people: &People) -> usize {
+        (0..).take_while(|&number| people.revoked_tokens.contains_key(&self.loss(user, number, None))).count()
+    }
+
+    /// Whether a session, which began after so many `losses`, has a group that its user has lacked at a sign-in since.
+    pub fn has_former_groups(&self, session: &Caller, losses: usize) -> bool {
+        let (people, user) = (&self.catalog.known().people, &session.name);
+        let Some(last) = people.sign_ins.get(user) else { return false };
+        let since = losses..self.losses_of(user, people);
+        let was_lost = |group: &Digest| {
+            since
+                .clone()
+                .any(|number| people.revoked_tokens.contains_key(&self.loss(user, number, Some(group))))
+        };
+        session
+            .groups
+            .iter()
+            .map(|it| self.digest_of(it))
+            .any(|it| !last.groups.contains(&it) || was_lost(&it))
+    }
+
+    /// Those of a user's groups at their last sign-in that a grant, a setting or a saved query names.
+    pub fn named_groups_of(&self, user: &str) -> Vec<String> {
         let known = self.catalog.known();
-        let last = known.people.sign_ins.get(&session.name);
-        last.is_some_and(|last| session.groups.iter().any(|it| !last.groups.contains(&self.digest_of(it))))
+        let Some(last) = known.people.sign_ins.get(user) else { return Vec::new() };
+        let named =
+            BTreeSet::from_iter(known.access.grantees().map(|it| it.strip_prefix(GROUP).unwrap_or(it)));
+        named.into_iter().filter(|it| last.groups.contains(&self.digest_of(it))).map(String::from).collect()
     }
 
-    /// Takes the hashes that this coordinator's tokens file has, and those that it has `lost`.
+    /// Takes the rights that this coordinator's tokens file has, and those that it has `lost`.
     pub async fn record_tokens(&self, has: &HashSet<String>, lost: &[String]) -> Result<()> {
         let known = self.catalog.known();
         let revoked = &known.people.revoked_tokens;
@@ -68,10 +106,10 @@ impl Coordinator {
             .await
     }
 
-    /// Whether another coordinator's file has lost the token that has this hash.
-    pub fn is_revoked_elsewhere(&self, hash: &str) -> bool {
-        let known = self.catalog.known();
-        let by = known.people.revoked_tokens.get(&self.digest_of(hash));
-        by.is_some_and(|by| by.iter().any(|name| *name != self.name))
+    /// Whether another coordinator's file has lost this right.
+    pub fn is_revoked_elsewhere(&self, right: &str, people: &People) -> bool {
+        let revoked = &people.revoked_tokens;
+        let is_by_another = |by: &BTreeSet<String>| by.iter().any(|name| *name != self.name);
+        !revoked.is_empty() && revoked.get(&self.digest_of(right)).is_some_and(is_by_another)
     }
 }

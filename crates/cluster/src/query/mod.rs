@@ -167,6 +167,7 @@ impl Coordinator {
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
         let (_ticket, admitted) = self.admit_query(caller, None)?;
         let snapshot = self.snapshot_for(caller, false).await?;
+        let caller = &*caller.as_of(&self.catalog.known())?;
         let plan = self.planning(
             &QueryRequest::new(sql),
             self.sight_of(&snapshot, caller, false),
@@ -231,6 +232,7 @@ impl Coordinator {
                 (snapshot, bookmark)
             }
         };
+        let caller = &*caller.as_of(&self.catalog.known())?;
         let snapshot = self.sight_of(&snapshot, caller, request.resume.is_some());
         let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));
         let timeout = caller

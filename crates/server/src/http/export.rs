@@ -148,8 +148,7 @@ async fn rows_of(
     table: &str,
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
-    let (snapshot, coordinator) = (coordinator.snapshot_to_read(false).await?, coordinator.clone());
-    caller.require_not_shut_out(&snapshot.access)?;
+    let ((snapshot, caller), coordinator) = (coordinator.present_for(caller).await?, coordinator.clone());
     caller.require_read(&snapshot.access, table)?;
     let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot).await));
     coordinator.require_fit_to_read(&table).await?;

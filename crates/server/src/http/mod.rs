@@ -30,7 +30,7 @@ use tokio::time::timeout;
 
 pub use self::export::Export;
 pub use self::load::{FILES_KEY, ImportLine, ImportRequest, Sources};
-use crate::door::Visitor;
+use crate::door::{REQUEST_BYTES, Visitor};
 use crate::earshot::Earshot;
 use crate::flight::Flight;
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_sql};
@@ -41,6 +41,8 @@ use crate::text::only_reads;
 const STALL: Duration = Duration::from_secs(120);
 /// The routes that read a body for anybody with a token.
 const OPEN_TO_READERS: [&str; 4] = ["/v1/query", "/v1/export", "/v1/saved", "/arrow.flight"];
+/// Those that read a whole one for a loader. A load itself counts what it holds.
+const LISTS_OF_FILES: [&str; 2] = ["/import", "/publish"];
 
 pub fn routes(gateway: &Arc<Gateway>) -> Router {
     Router::new()
@@ -86,22 +88,23 @@ async fn greet(
     let path = request.uri().path();
     let starts_work =
         !(request.method().is_safe() || path.starts_with("/v1/query/") || path.ends_with("/DoAction"));
+    let is_counted = OPEN_TO_READERS.iter().any(|start| path.starts_with(start))
+        || LISTS_OF_FILES.iter().any(|end| path.ends_with(end));
     match gateway.greet(&visitor, bearer(request.headers())) {
         Err(error) if starts_work => {
             gateway.metrics.refused(&error);
             Refusal(error).into_response()
         }
-        _ if OPEN_TO_READERS.iter().any(|path| request.uri().path().starts_with(path)) => {
-            next.run(request.map(|body| counted(body, &visitor))).await
-        }
+        _ if is_counted => next.run(request.map(|body| counted(body, &visitor))).await,
         _ => next.run(request).await,
     }
 }
 
 /// It breaks off if its user has too much on the way.
 fn counted(body: Body, visitor: &Visitor) -> Body {
-    let (mut held, mut bytes) = (visitor.hold(), 0);
-    Body::from_stream(body.into_data_stream().map(move |chunk| {
+    let (mut held, mut bytes) = (visitor.hold(), REQUEST_BYTES);
+    let nothing_yet = futures::stream::iter([Ok(Bytes::new())]);
+    Body::from_stream(nothing_yet.chain(body.into_data_stream()).map(move |chunk| {
         bytes += chunk.as_ref().map_or(0, Bytes::len);
         held.resize(bytes).map_err(axum::Error::new).and(chunk)
     }))
@@ -194,7 +197,7 @@ async fn retire(
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
     let retiring = async {
-        caller.require(Role::Admin, "retire a worker")?;
+        gateway.require_admin(&caller, "retire a worker").await?;
         gateway.coordinator.retire(&name).await
     };
     gateway.audit(&caller, "retire", &name).of(retiring).await?;
@@ -207,7 +210,7 @@ async fn grow(
     Path(partitions): Path<u32>,
 ) -> Result<Json<Value>, Refusal> {
     let growing = async {
-        caller.require(Role::Admin, "change the number of partitions")?;
+        gateway.require_admin(&caller, "change the number of partitions").await?;
         gateway.coordinator.grow(partitions).await
     };
     gateway.audit(&caller, "grow", &partitions.to_string()).of(growing).await?;
@@ -219,7 +222,7 @@ async fn backup(
     Authenticated(caller): Authenticated,
 ) -> Result<Json<Backup>, Refusal> {
     let listing = async {
-        caller.require(Role::Admin, "back up")?;
+        gateway.require_admin(&caller, "back up").await?;
         // A backup must not make that table: a cluster that has one keeps it in place of any that is restored.
         if gateway.coordinator.catalog.known().tables.contains_key(ballpark_catalog::QUERY_HISTORY) {
             gateway.coordinator.gather_history().await;
@@ -235,7 +238,7 @@ async fn restore_access(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     let restoring = async {
-        caller.require(Role::Admin, "restore grants, settings and saved queries")?;
+        gateway.require_admin(&caller, "restore grants, settings and saved queries").await?;
         let unusable =
             |why: String| Error::user("bad_request", format!("send the `access` of a backup: {why}"));
         let body = timeout(STALL, axum::body::to_bytes(body, usize::MAX)).await;
@@ -253,7 +256,7 @@ async fn restore_readers(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     let restoring = async {
-        caller.require(Role::Admin, "restore grants")?;
+        gateway.require_admin(&caller, "restore grants").await?;
         gateway.coordinator.restore_readers(load::json_body(body).await?).await
     };
     gateway.audit(&caller, "restore", "readers").of(restoring).await?;
@@ -266,7 +269,7 @@ async fn close_views(
     body: Body,
 ) -> Result<Json<Vec<String>>, Refusal> {
     let closing = async {
-        caller.require(Role::Admin, "restore grants")?;
+        gateway.require_admin(&caller, "restore grants").await?;
         gateway.coordinator.close_views(load::json_body(body).await?).await
     };
     Ok(Json(gateway.audit(&caller, "restore", "views").of(closing).await?))
@@ -278,7 +281,7 @@ async fn hold_places(
     body: Body,
 ) -> Result<Json<Vec<String>>, Refusal> {
     let holding = async {
-        caller.require(Role::Admin, "restore views")?;
+        gateway.require_admin(&caller, "restore views").await?;
         gateway.coordinator.hold_places(load::json_body(body).await?).await
     };
     Ok(Json(gateway.audit(&caller, "restore", "placeholders").of(holding).await?))
@@ -291,7 +294,7 @@ async fn restore_receipts(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     let restoring = async {
-        caller.require(Role::Admin, "restore the ids of loads")?;
+        gateway.require_admin(&caller, "restore the ids of loads").await?;
         gateway.coordinator.restore_receipts(load_id.clone(), load::json_body(body).await?).await
     };
     gateway.audit(&caller, "restore", &load_id).of(restoring).await?;
@@ -334,18 +337,22 @@ async fn table(
     Authenticated(caller): Authenticated,
     Path(name): Path<String>,
 ) -> Result<Json<SchemaRef>, Refusal> {
-    let snapshot = gateway.coordinator.snapshot_to_read(false).await?;
+    let (snapshot, caller) = gateway.coordinator.present_for(&caller).await?;
     caller
         .require_read(&snapshot.access, &name)
         .inspect_err(|error| gateway.audit(&caller, "describe", &name).refused(error))?;
     Ok(Json(snapshot.table(&name)?.schema.clone()))
 }
 
-async fn status(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Json<Status> {
+async fn status(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+) -> Result<Json<Status>, Refusal> {
     let mut status = Status::gather(&gateway.coordinator, &caller).await;
-    let access = &gateway.coordinator.catalog.known().access;
-    status.tables.retain(|table| caller.may_read(access, &table.name));
-    Json(status)
+    let known = gateway.coordinator.catalog.known();
+    let caller = caller.as_of(&known)?;
+    status.tables.retain(|table| caller.may_read(&known.access, &table.name));
+    Ok(Json(status))
 }
 
 async fn metrics(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Response {

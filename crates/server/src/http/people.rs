@@ -14,12 +14,12 @@ use ballpark_error::Error;
 use reqwest::Url;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Authenticated, Refusal};
 use crate::gateway::Gateway;
 use crate::oidc::{Oidc, SIGN_IN_WITHIN};
 
-const COOKIE: &str = "ballpark_sign_in";
 const MOST_ERROR_BYTES: usize = 200;
 
 type Shared = State<Arc<Gateway>>;
@@ -50,6 +50,11 @@ fn provider(gateway: &Gateway) -> Result<&Oidc, Error> {
         .ok_or_else(|| Error::user("not_found", format!("there is no sign-in here; {advice}")))
 }
 
+/// Each sign-in has its own, since a browser's tabs share their cookies.
+fn cookie_name(state: &str) -> String {
+    format!("ballpark_sign_in_{:x}", xxh3_64(state.as_bytes()))
+}
+
 #[derive(Deserialize)]
 struct Begin {
     /// Only the browser knows its way here, past any proxy. The provider refuses an address that is not registered.
@@ -61,9 +66,10 @@ async fn begin(State(gateway): Shared, Query(Begin { console }): Query<Begin>) -
     let redirect = Url::parse(&console).and_then(|console| console.join("signed-in"));
     let redirect = redirect.map_err(|_| Error::user("bad_request", "sign in from the console's page"))?;
     let secure = if redirect.scheme() == "https" { "; Secure" } else { "" };
-    let (url, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
+    let (url, state, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
+    let name = cookie_name(&state);
     let cookie =
-        format!("{COOKIE}={attempt}; Max-Age={}; HttpOnly; SameSite=Lax{secure}", SIGN_IN_WITHIN.as_secs());
+        format!("{name}={attempt}; Max-Age={}; HttpOnly; SameSite=Lax{secure}", SIGN_IN_WITHIN.as_secs());
     Ok(([(header::SET_COOKIE, cookie)], Redirect::to(&url)).into_response())
 }
 
@@ -81,9 +87,10 @@ async fn finish(
     Query(back): Query<Finish>,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
+    let name = cookie_name(&back.state);
     let cookies = headers.get_all(header::COOKIE).iter().filter_map(|cookies| cookies.to_str().ok());
     let cookie =
-        cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(COOKIE)?.strip_prefix('='));
+        cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(&name)?.strip_prefix('='));
     let provider = provider(&gateway)?;
     let claims = match back.error {
         Some(error) => {
@@ -94,17 +101,16 @@ async fn finish(
     };
     // Whoever the provider has not vouched for is only counted: anybody could fill the log or the history that way.
     let session = async {
-        let claims = claims?;
+        let (claims, renewal) = claims?;
         let mut audit = gateway.audit(&Caller::new(&provider.name_in(&claims), Role::Reader), "sign-in", "");
         let admitting = async {
             // Somebody who has lost their role with their groups is refused, but not before their sessions and views have lost those too.
-            let identity = provider.identity(&claims)?;
-            gateway.coordinator.record_sign_in(&identity, provider.has_role(&identity)).await?;
-            gateway.coordinator.renew_groups(&identity, &*gateway.tokens.users()?).await?;
+            gateway.heed_provider(provider, &provider.identity(&claims)?).await?;
             gateway.record_terms().await?;
-            provider.admit(&claims, &gateway.coordinator.catalog.known(), &gateway.tokens)
+            provider.admit(&claims, &gateway.coordinator, &gateway.tokens_in_force()?.users)
         };
         let (caller, session) = admitting.await.inspect_err(|error| audit.refused(error))?;
+        provider.renewals.keep(&caller.name, renewal);
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
         audit.entry.outcome = "done".into();
         Ok::<_, Error>(session)
@@ -118,7 +124,7 @@ async fn finish(
             fragment.append_pair("refusal", &error.message)
         }
     };
-    let forget = [(header::SET_COOKIE, format!("{COOKIE}=; Max-Age=0"))];
+    let forget = [(header::SET_COOKIE, format!("{name}=; Max-Age=0"))];
     Ok((forget, Redirect::to(&format!("./#{}", fragment.finish()))).into_response())
 }
 

@@ -12,27 +12,45 @@ use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::Fuse;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use crate::door::{Held, REQUEST_BYTES};
 use crate::http::STALL;
 use crate::ipc::{self, Decoder, malformed};
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
+/// A batch takes some 50 bytes of it for each column.
+const MAX_METADATA_BYTES: usize = 16 << 20;
 const CONTINUATION: [u8; 4] = [0xff; 4];
 
 pub struct Reader {
     body: Fuse<BodyDataStream>,
     unread: Bytes,
     decoder: Decoder,
+    held: Held,
+    /// Of the last message. Its rows may have to wait for the load's turn.
+    room: Option<OwnedSemaphorePermit>,
+    /// How much has come before the schema's end. That has no turn, so it is counted like any request.
+    head_bytes: Option<usize>,
 }
 
 impl Reader {
-    pub fn new(body: Body) -> Self {
-        Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), decoder: Decoder::default() }
+    pub fn new(body: Body, held: Held) -> Self {
+        let (unread, decoder, room) = Default::default();
+        Self {
+            body: body.into_data_stream().fuse(),
+            unread,
+            decoder,
+            held,
+            room,
+            head_bytes: Some(REQUEST_BYTES),
+        }
     }
 
     pub async fn schema(&mut self) -> Result<SchemaRef> {
         let (metadata, _) = self.message().await?.ok_or_else(|| malformed("it has no schema"))?;
+        self.head_bytes = None;
         ipc::schema(&metadata)
     }
 
@@ -61,6 +79,9 @@ impl Reader {
         if length == 0 {
             return Ok(None);
         }
+        if self.head_bytes.is_none() && length as usize > MAX_METADATA_BYTES {
+            return Err(malformed("the description of a batch is too long"));
+        }
         let metadata = self.take(length as usize).await?;
         let length = ipc::message(&metadata)?.bodyLength();
         let body = self.take(usize::try_from(length).map_err(malformed)?).await?;
@@ -74,6 +95,17 @@ impl Reader {
                 "too_large",
                 format!("a batch is over {limit} MiB; send smaller batches"),
             ));
+        }
+        match &mut self.head_bytes {
+            Some(bytes) => {
+                *bytes += length;
+                self.held.resize(*bytes)?;
+            }
+            // Loads that waited while they held room could wait for each other.
+            None => {
+                self.room = None;
+                self.room = self.held.room_for_rows(length).await;
+            }
         }
         let mut taken = MutableBuffer::with_capacity(length);
         while taken.len() < length {
@@ -117,7 +149,8 @@ mod tests {
 
     async fn rows(bytes: &[u8]) -> Result<usize> {
         let chunks: Vec<Result<_>> = bytes.chunks(7).map(|chunk| Ok(chunk.to_vec())).collect();
-        let mut reader = Reader::new(Body::from_stream(futures::stream::iter(chunks)));
+        let held = crate::door::Door::new(Default::default()).arrive([127, 0, 0, 1].into()).hold();
+        let mut reader = Reader::new(Body::from_stream(futures::stream::iter(chunks)), held);
         let schema = reader.schema().await?;
         let mut rows = 0;
         while let Some(batch) = reader.batch(&schema).await? {

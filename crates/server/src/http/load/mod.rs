@@ -13,7 +13,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ballpark_catalog::{Provenance, staged_for};
 use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows};
 use ballpark_error::{Error, Result};
@@ -26,6 +26,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{Authenticated, Refusal, STALL};
+use crate::door::Visitor;
 use crate::gateway::Gateway;
 
 /// In the metadata of a load's schema: a JSON object with the version of each file that the rows are from.
@@ -99,9 +100,10 @@ async fn load(
     Authenticated(caller): Authenticated,
     Path(table): Path<String>,
     options: Given,
+    Extension(visitor): Extension<Arc<Visitor>>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    let mut reader = ipc::Reader::new(body);
+    let mut reader = ipc::Reader::new(body, visitor.hold());
     let reading = async {
         caller.require(Role::Loader, "load")?;
         let request = request(table.clone(), options)?;

@@ -1,31 +1,36 @@
 //! Signing in through an OpenID Connect provider, by the authorization code flow with PKCE.
 //!
-//! The provider is asked once, at sign-in. The user is then given a *session*: a token of Ballpark's own that names
+//! At a sign-in, the user is given a *session*: a token of Ballpark's own that names
 //! them, their role and their groups, and that works wherever any token does until it expires. Sessions, and
 //! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers them. The catalog has
-//! what ends a session early.
+//! what ends a session early, as `renewals` do.
+
+mod renewals;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballpark_catalog::{Issuer, Snapshot};
+use ballpark_catalog::{Access, GROUP, Issuer, Setting, Snapshot};
 use ballpark_cluster::{Caller, Coordinator, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use itertools::Itertools;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
 use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation, get_current_timestamp};
-use reqwest::{RequestBuilder, Url};
+use reqwest::{RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
+use self::renewals::{Renewal, Renewals};
 use crate::gateway::MAX_TOKEN_BYTES;
-use crate::tokens::Tokens;
 
 pub const SIGN_IN_WITHIN: Duration = Duration::from_secs(600);
 const PROVIDER_WITHIN: Duration = Duration::from_secs(10);
+/// The claim by which some providers say that they have left the groups out.
+const HAS_UNTOLD_GROUPS: &str = "hasgroups";
 
 pub struct OidcOptions {
     pub issuer: String,
@@ -51,6 +56,7 @@ pub struct Oidc {
     /// The flags on which a session rests.
     pub terms: String,
     key: [u8; 32],
+    pub renewals: Renewals,
 }
 
 /// What the browser keeps in a cookie while it is away at the provider.
@@ -60,6 +66,18 @@ struct Attempt {
     nonce: String,
     verifier: String,
     redirect: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Session {
+    #[serde(flatten)]
+    caller: Caller,
+    /// Whether it had no room for them all. The catalog knows the others, should a grant or a limit come to name one.
+    #[serde(default)]
+    has_more_groups: bool,
+    /// How often its user had lost groups when it began.
+    #[serde(default)]
+    losses: usize,
 }
 
 /// The purpose keeps an attempt from passing for a session.
@@ -94,11 +112,11 @@ impl Oidc {
         let terms =
             format!("sign-in {issuer} {client_id} {roles:?} {name_claim} {groups_claim} {trusts_email}");
         let key = Sha256::new().chain_update(&terms).chain_update(&options.secret).finalize().into();
-        Ok(Self { options, http: http.build().map_err(unusable)?, terms, key })
+        Ok(Self { options, http: http.build().map_err(unusable)?, terms, key, renewals: Renewals::default() })
     }
 
-    /// Where to send the browser, and the cookie that it must come back with.
-    pub async fn begin(&self, redirect: String) -> Result<(String, String)> {
+    /// Where to send the browser, and the state and the cookie that it must come back with.
+    pub async fn begin(&self, redirect: String) -> Result<(String, String, String)> {
         let random = || BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>());
         let attempt = Attempt { state: random(), nonce: random(), verifier: random(), redirect };
         let mut url = require_tls(&self.discover().await?.authorization_endpoint)?;
@@ -112,19 +130,29 @@ impl Oidc {
             ("code_challenge", &BASE64_URL_SAFE_NO_PAD.encode(Sha256::digest(&attempt.verifier))),
             ("code_challenge_method", "S256"),
         ]);
-        Ok((url.into(), self.sign("attempt", SIGN_IN_WITHIN, attempt)?))
+        Ok((url.into(), attempt.state.clone(), self.sign("attempt", SIGN_IN_WITHIN, attempt)?))
     }
 
     /// What the provider says of whoever has come back from it. Until this succeeds, that could be anybody.
-    pub async fn finish(&self, cookie: &str, state: &str, code: &str) -> Result<Value> {
+    pub async fn finish(&self, cookie: &str, state: &str, code: &str) -> Result<(Value, Option<Renewal>)> {
         let attempt = self.open::<Attempt>("attempt", cookie).filter(|attempt| attempt.state == state);
         let attempt =
             attempt.ok_or_else(|| refused("this browser began no such sign-in, or began it too long ago"))?;
         let provider = self.discover().await?;
-        let tokens = self.redeem(code, &attempt, &provider).await?;
+        let grant = vec![
+            ("grant_type", "authorization_code"),
+            ("code", code),
+            ("redirect_uri", &attempt.redirect),
+            ("code_verifier", &attempt.verifier),
+        ];
+        let tokens = self.redeem(grant, &provider).await?;
+        Ok((self.claims(&tokens, Some(&attempt.nonce), &provider).await?, Renewal::of(&tokens)))
+    }
+
+    async fn claims(&self, tokens: &Value, nonce: Option<&str>, provider: &Discovery) -> Result<Value> {
         let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
-        let mut claims = self.verify(token, &provider).await?;
-        if claims["nonce"] != attempt.nonce.as_str() {
+        let mut claims = self.verify(token, provider).await?;
+        if nonce.is_some_and(|nonce| claims["nonce"] != nonce) {
             return Err(refused("the provider's answer is for another sign-in"));
         }
         // A provider may keep all but the subject out of its ID tokens.
@@ -135,7 +163,8 @@ impl Oidc {
         {
             match async { ask(self.http.get(require_tls(url)?).bearer_auth(token)).await }.await {
                 Err(error) if !name.is_null() && !error.is_transient() => {
-                    tracing::warn!(%error, "a user signs in without groups")
+                    tracing::warn!(%error, "the provider does not tell a user's groups");
+                    claims[HAS_UNTOLD_GROUPS] = true.into();
                 }
                 info => add_user_info(&mut claims, info?)?,
             }
@@ -158,21 +187,59 @@ impl Oidc {
     }
 
     /// Who that is here, and their session.
-    pub fn admit(&self, claims: &Value, now: &Snapshot, tokens: &Tokens) -> Result<(Caller, String)> {
-        let access = &now.access;
-        let mut caller = self.apart_from(&*tokens.users()?, self.options.caller(claims)?)?;
-        caller.require_not_shut_out(access)?;
-        let sign = |caller: &Caller| self.sign(&purpose_of_sessions(now), self.options.session, caller);
-        if sign(&caller)?.len() > MAX_TOKEN_BYTES {
-            let named: BTreeSet<_> = access.grantees().collect();
+    pub fn admit(
+        &self,
+        claims: &Value,
+        coordinator: &Coordinator,
+        users: &TokenUsers,
+    ) -> Result<(Caller, String)> {
+        let mut caller = self.apart_from(users, self.options.caller(claims)?)?;
+        let now = &coordinator.catalog.known();
+        let losses = coordinator.losses_of(&caller.name, &now.people);
+        caller.require_not_shut_out(&now.access)?;
+        self.require_no_escape(claims, &caller, &now.access, users)?;
+        let sign = |caller: &Caller, has_more_groups| {
+            let session = Session { caller: caller.clone(), has_more_groups, losses };
+            self.sign(&purpose_of_sessions(now), self.options.session, session)
+        };
+        let has_more_groups = sign(&caller, false)?.len() > MAX_TOKEN_BYTES;
+        if has_more_groups {
+            let named: BTreeSet<_> = now.access.grantees().collect();
             caller.groups.retain(|group| {
                 self.has_group(group) || named.contains(group) || named.contains(&format!("group:{group}"))
             });
         }
-        match sign(&caller)? {
+        match sign(&caller, has_more_groups)? {
             session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
             _ => Err(Error::user("too_large", "you are in too many groups; have the provider send fewer")),
         }
+    }
+
+    fn has_untold_groups(&self, claims: &Value) -> bool {
+        let claim = &self.options.groups_claim;
+        claims[claim].is_null()
+            && (claims[HAS_UNTOLD_GROUPS] == true || !claims["_claim_names"][claim].is_null())
+    }
+
+    /// Somebody whose groups the provider has not told gets none of their rights, and must not be rid of their limits either.
+    fn require_no_escape(
+        &self,
+        claims: &Value,
+        caller: &Caller,
+        access: &Access,
+        users: &TokenUsers,
+    ) -> Result<()> {
+        let would_limit = |(grantee, setting): &(String, Setting)| {
+            let groups = vec![grantee.strip_prefix(GROUP).unwrap_or(grantee).into()];
+            let limit_of = |it: &Caller| it.setting(access, *setting).unwrap_or(f64::INFINITY);
+            let member = self.apart_from(users, Caller { groups, ..caller.clone() });
+            matches!(setting, Setting::MaxQueries | Setting::StatementTimeout)
+                && member.is_ok_and(|member| limit_of(&member) < limit_of(caller))
+        };
+        if self.has_untold_groups(claims) && access.settings.keys().any(would_limit) {
+            return Err(refused("the provider did not tell your groups, and some groups have limits here"));
+        }
+        Ok(())
     }
 
     /// Keeps the provider's user from passing for a token's. Tokens are issued at any time, so this is asked at every request.
@@ -192,8 +259,13 @@ impl Oidc {
 
     /// One that has a former group has ended. Taking only that group from it could lift the group's limits.
     pub fn session(&self, token: &str, coordinator: &Coordinator) -> Option<Caller> {
-        let caller = self.open(&purpose_of_sessions(&coordinator.catalog.known()), token);
-        caller.map(from_provider).filter(|caller| !coordinator.has_former_groups(caller))
+        let Session { mut caller, has_more_groups, losses } =
+            self.open(&purpose_of_sessions(&coordinator.catalog.known()), token)?;
+        if has_more_groups {
+            let named = coordinator.named_groups_of(&caller.name);
+            caller.groups = caller.groups.into_iter().chain(named).unique().collect();
+        }
+        Some(from_provider(caller)).filter(|caller| !coordinator.has_former_groups(caller, losses))
     }
 
     /// Whether a role is given to a group of this name.
@@ -203,17 +275,11 @@ impl Oidc {
         self.options.roles.iter().any(|(to, _)| is_it(to))
     }
 
-    /// The tokens that the code is good for.
-    async fn redeem(&self, code: &str, attempt: &Attempt, provider: &Discovery) -> Result<Value> {
+    /// The tokens that a grant is good for.
+    async fn redeem<'a>(&'a self, mut form: Vec<(&str, &'a str)>, provider: &Discovery) -> Result<Value> {
         let OidcOptions { client_id, client_secret, .. } = &self.options;
         // OAuth has both parts encoded as in a form, unlike HTTP's own Basic scheme.
         let encoded = |text: &str| String::from_iter(url::form_urlencoded::byte_serialize(text.as_bytes()));
-        let mut form = vec![
-            ("grant_type", "authorization_code"),
-            ("code", code),
-            ("redirect_uri", &attempt.redirect),
-            ("code_verifier", &attempt.verifier),
-        ];
         let mut request = self.http.post(require_tls(&provider.token_endpoint)?);
         match client_secret {
             Some(secret) => request = request.basic_auth(encoded(client_id), Some(encoded(secret))),
@@ -359,7 +425,8 @@ async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
     let away =
         |error: reqwest::Error| Error::transient("unavailable", format!("the provider fails: {error}"));
     let reply = request.send().await.map_err(away)?;
-    if reply.status().is_client_error() {
+    let is_busy = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&reply.status());
+    if reply.status().is_client_error() && !is_busy {
         let (status, complaint) = (reply.status(), reply.json::<Value>().await.unwrap_or_default());
         return Err(refused(&format!("the provider answered {status} {}", complaint["error"])));
     }
