@@ -24,6 +24,8 @@ Found by model testers of the clients and of SQL. Unless another is named, the t
 **No fix on the server.** W23: SQLAlchemy sends `a // b` as `a / b`, and `Float` as `FLOAT`. Ibis's backend for PostgreSQL sends `desc` with `nulls_first` as a bare `DESC`. Each text has DuckDB's meaning here when an analyst writes it,
 and the same driver carries both.
 
+Nor for ADBC's Flight driver without `autocommit=True`. It warns that it cannot turn that off, and its `rollback()` then sends nothing. Were transactions offered, programs that never commit would lose their changes.
+
 **Left.** asyncpg is told a column's type before it sends a value, so `SELECT n * $1` of an integer cannot hold the product with 1.5. It fails, where PostgreSQL would cut the 1.5 down.
 In UTC it gets a stored instant as a naive time, and so is asked for one. Asked for a `timestamptz`, it would take that same naive time for its machine's, with no word.
 

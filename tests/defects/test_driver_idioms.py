@@ -227,3 +227,35 @@ def test_a_client_that_reads_slowly_and_steadily_gets_its_whole_answer(db):
 def test_python_loads_a_frame_whose_long_texts_lie_together(cluster):
     rows = pa.table({"s": ["x" * 30_000] * 10_000 + ["y"] * 1_000_000})
     assert ballpark.Client(cluster.urls, cluster.token).load("texts", rows).rows == len(rows)
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "ORDER BY id OFFSET %s ROWS FETCH FIRST %s ROWS ONLY",
+        "WHERE id > %s ORDER BY id FETCH NEXT (%s::INTEGER) ROW ONLY",
+        "WHERE (k, id) IN ((%s, %s), (1, 1), (-1, 2))",
+        "WHERE (k, id) NOT IN ((%s, %s), (1, 1))",
+        "WHERE (k, id) > (%s, %s)",
+        "WHERE (%s, %s) >= (k, id)",
+        "WHERE (k, id) <> (%s, %s)",
+        "WHERE (day, k, id) IN ((DATE '2026-01-11', %s, %s))",
+    ],
+)
+def test_a_fetch_or_a_tuple_takes_parameters(cluster, db, rest):
+    rows = "SELECT id, mod(id, 7) AS k, DATE '2026-01-01' + id::INT AS day FROM many WHERE id < 50"
+    sql, values = f"SELECT id FROM ({rows}) t {rest}", (3, 10)
+    assert sorted(db.execute(sql, values)) == sorted(cluster.duckdb.execute(sql % values).fetchall())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="EC06: in UTC a stored instant is sent with no zone")
+def test_EC06_a_parameter_beside_a_stored_instant_is_asked_for_as_one(db):
+    db.execute("CREATE TABLE seen (t TIMESTAMPTZ)")
+    db.pgconn.prepare(b"since", b"SELECT COUNT(*) FROM seen WHERE t > $1")
+    assert db.pgconn.describe_prepared(b"since").param_type(0) == psycopg.postgres.types["timestamptz"].oid
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="W72: such a sum is an interval")
+def test_W72_a_sum_of_durations_that_is_taken_apart_is_a_key(db):
+    span = "(TIMESTAMP '2026-01-02 20:00' - TIMESTAMP '2026-01-01')"
+    assert db.execute(f"SELECT hour(s) FROM (SELECT {span} + {span} AS s) q GROUP BY s").fetchall() == [(40,)]

@@ -185,3 +185,72 @@ def test_every_group_that_a_wrapper_names_is_there(up):
         assert connection.execute(pivot).fetchone()[0] >= 100
         large = connection.execute(f"SELECT price_low, price_high FROM {dataset} WHERE lane IN (3, 4)").fetchall()
         assert [low < high for low, high in large] == [True, True]
+
+
+@pytest.fixture(scope="module")
+def like_lanes(module_up):
+    cluster = module_up("--workers 2 --layout fixed")
+    lanes = f"SELECT (hash(i) % 500)::INT AS lane, 470 + 60 * {uniform(1)} AS price FROM range(2000000) r(i)"
+    cluster.load("t", f"SELECT *, lane % 2 AS region FROM ({lanes})")
+    return cluster
+
+
+def assert_rows_cover(cluster, until, fetch, truths):
+    """Each row is a key, an estimate and its bounds."""
+    truths = dict(cluster.duckdb.execute(truths).fetchall())
+    with connect(cluster, options=f"-c ballpark.until={until}") as db:
+        rows = [row for _ in range(25) for row in fetch(db)]
+    assert any(low < high for *_, low, high in rows), "all ran to exact"
+    assert_held([holds({"low": low, "high": high}, truths[key]) for key, _, low, high in rows])
+
+
+@pytest.mark.parametrize("key", ["", "region,"], ids=["no_key", "some_keys"])
+def test_AF06_the_greatest_of_groups_whose_keys_are_not_selected_covers(like_lanes, key):
+    means = f"(SELECT {key} AVG(price) AS v FROM t GROUP BY region, lane) d"
+    first, rest = ("region", f"FROM {means} GROUP BY region") if key else ("0", f"FROM {means}")
+    sql = f"SELECT {first}, MAX(v), MAX(v_low), MAX(v_high) {rest}"
+    assert_rows_cover(like_lanes, "1%", lambda db: db.execute(sql), f"SELECT {first}, MAX(v) {rest}")
+
+
+def test_AF07_a_limit_among_rows_that_tie_in_a_key_covers(like_lanes):
+    counts = "SELECT region, lane, COUNT(*) AS n FROM t GROUP BY 1, 2"
+    sql = f"SELECT lane, n, n_low, n_high FROM ({counts}) d ORDER BY region LIMIT 5"
+    assert_rows_cover(like_lanes, "15%", lambda db: db.execute(sql), "SELECT lane, COUNT(*) FROM t GROUP BY 1")
+
+
+BEST_LANES = "SELECT lane, AVG(price) AS v FROM t GROUP BY 1 ORDER BY 2 DESC"
+
+
+def test_AF08_the_first_rows_of_a_cursor_cover(like_lanes):
+    def first_rows(db):
+        with db.transaction(), db.cursor("top") as cursor:
+            return cursor.execute(BEST_LANES).fetchmany(10)
+
+    assert_rows_cover(like_lanes, "1%", first_rows, BEST_LANES)
+
+
+CAPPED = """
+import java.sql.*;
+public class Capped {
+    public static void main(String[] given) throws Exception {
+        Statement statement = DriverManager.getConnection(given[0], "u", given[1]).createStatement();
+        statement.execute("SET ballpark.until = '1%'");
+        statement.setMaxRows(2);
+        for (int run = 0; run < 25; run++)
+            for (ResultSet rows = statement.executeQuery(given[2]); rows.next(); )
+                System.out.println(rows.getInt(1) + " " + rows.getDouble(3) + " " + rows.getDouble(4));
+    }
+}
+"""
+
+
+@pytest.mark.parametrize(
+    "sql", [BEST_LANES, f"SELECT lane, v, v_low, v_high FROM ({BEST_LANES}) d ORDER BY v"], ids=["plain", "wrapper"]
+)
+def test_AF08_the_rows_that_jdbc_caps_an_answer_to_cover(like_lanes, tmp_path, sql):
+    truths = dict(like_lanes.duckdb.execute(BEST_LANES).fetchall())
+    (program := tmp_path / "Capped.java").write_text(CAPPED)
+    url = like_lanes.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
+    java = ["java", "-cp", "/usr/share/java/postgresql.jar", program, url, like_lanes.token, sql]
+    rows = [map(float, line.split()) for line in subprocess.check_output(java, text=True).splitlines()]
+    assert_held([holds({"low": low, "high": high}, truths[lane]) for lane, low, high in rows])

@@ -107,6 +107,8 @@ pub struct OnlinePlan {
     pub(crate) pairs_with_last_key: f64,
     /// About how many rows its filters leave, if no join multiplies them.
     pub(crate) joined_rows: f64,
+    /// The inputs that must be scattered if an outer query can choose among the groups.
+    pub(crate) singled_out_by_groups: ballpark_sql::columns::Inputs,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
 }

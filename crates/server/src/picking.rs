@@ -3,8 +3,10 @@
 
 use std::collections::HashSet;
 
+use arrow::array::RecordBatch;
 use ballpark_error::Result;
 use ballpark_finalize::InView;
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
 
@@ -12,7 +14,10 @@ use crate::named;
 
 #[derive(Clone, Debug, Default)]
 pub struct Picking {
-    pub in_view: InView,
+    /// With more rows than this, estimates decide which are seen.
+    by_estimates_beyond: Option<usize>,
+    /// The same, if several rows have the same keys, as where the subquery does not select all that it groups by.
+    among_ties_beyond: Option<usize>,
     /// With more rows than this, it leaves some out by their keys.
     by_keys_beyond: Option<usize>,
     /// A [search](named::search) for each step that names groups.
@@ -26,24 +31,43 @@ struct Trace {
     estimates: HashSet<String>,
     /// For each of the subquery's other columns, the names that it has had.
     keys: Vec<HashSet<String>>,
-    /// Rows come largest first unless they are sorted.
-    is_in_order_of_keys: bool,
+    order: Order,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Order {
+    /// That is largest first, unless it has an ORDER BY.
+    OfSubquery,
+    ByEstimates,
+    /// Rows that tie keep the order that they had.
+    BySomeKeys,
+    ByAllKeys,
 }
 
 impl Picking {
+    /// `None` if estimates pick no rows.
+    pub fn in_view(&self, have_same_keys: bool) -> Option<InView> {
+        let among_ties = self.among_ties_beyond.filter(|_| have_same_keys);
+        self.by_estimates_beyond.into_iter().chain(among_ties).min().map(InView::AllOrPicked)
+    }
+
     /// Whether, of so many rows, it leaves some out whatever their estimates. The largest may be among those.
     pub fn is_by_keys(&self, rows: usize) -> bool {
         self.by_keys_beyond.is_some_and(|most| rows > most)
     }
 
-    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound.
-    pub fn of(plan: &LogicalPlan, columns: impl Iterator<Item = (String, bool)>) -> Result<Self> {
+    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound. The client takes up to `cap` rows.
+    pub fn of(
+        plan: &LogicalPlan,
+        columns: impl Iterator<Item = (String, bool)>,
+        cap: Option<usize>,
+    ) -> Result<Self> {
         let (keys, estimates): (Vec<_>, Vec<_>) = columns.partition(|&(_, is_key)| is_key);
         let mut trace = Trace {
             picking: Self::default(),
             estimates: estimates.into_iter().map(|(name, _)| name).collect(),
             keys: keys.into_iter().map(|(name, _)| [name].into()).collect(),
-            is_in_order_of_keys: false,
+            order: Order::OfSubquery,
         };
         let mut steps = Vec::new();
         plan.apply_with_subqueries(|step| {
@@ -51,6 +75,9 @@ impl Picking {
             Ok(TreeNodeRecursion::Continue)
         })?;
         steps.iter().rev().try_for_each(|step| trace.follow(step))?;
+        if let Some(rows) = cap.filter(|_| matches!(trace.order, Order::ByEstimates | Order::BySomeKeys)) {
+            trace.picks_beyond(rows);
+        }
         Ok(trace.picking)
     }
 }
@@ -71,9 +98,9 @@ impl Trace {
                 }
             }
             LogicalPlan::Aggregate(aggregate) => {
-                let grouped = Vec::from_iter(aggregate.group_expr.iter().filter_map(Expr::try_as_col));
                 // The greatest of several rows is a pick too.
-                if !self.keys.iter().all(|names| grouped.iter().any(|it| names.contains(&it.name))) {
+                lower(&mut self.picking.among_ties_beyond, 1);
+                if !self.has_all_keys(aggregate.group_expr.iter()) {
                     self.picks_beyond(1);
                 }
                 // As a pivot does.
@@ -92,7 +119,12 @@ impl Trace {
                 self.name(&window.window_expr, window.input.schema().fields().len(), step);
             }
             LogicalPlan::Sort(sort) => {
-                self.is_in_order_of_keys = !sort.expr.iter().any(|by| self.is_estimated(&by.expr));
+                let by = sort.expr.iter().map(|by| &by.expr);
+                self.order = match self.has_all_keys(by.clone()) {
+                    _ if by.clone().any(|by| self.is_estimated(by)) => Order::ByEstimates,
+                    true => Order::ByAllKeys,
+                    false => Order::BySomeKeys,
+                };
                 sort.fetch.into_iter().for_each(|rows| self.keeps_first(rows));
             }
             LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
@@ -133,21 +165,39 @@ impl Trace {
         expr.column_refs().iter().any(|it| is_key(&it.name) || !self.estimates.contains(&it.name))
     }
 
+    fn has_all_keys<'a>(&self, exprs: impl Iterator<Item = &'a Expr>) -> bool {
+        let columns = Vec::from_iter(exprs.filter_map(Expr::try_as_col));
+        self.keys.iter().all(|names| columns.iter().any(|it| names.contains(&it.name)))
+    }
+
     fn picks_by_keys_beyond(&mut self, rows: usize) {
-        self.picking.by_keys_beyond = Some(rows.min(self.picking.by_keys_beyond.unwrap_or(usize::MAX)));
+        lower(&mut self.picking.by_keys_beyond, rows);
     }
 
     fn keeps_first(&mut self, rows: usize) {
-        if self.is_in_order_of_keys {
+        if matches!(self.order, Order::BySomeKeys | Order::ByAllKeys) {
             self.picks_by_keys_beyond(rows);
-        } else {
-            self.picks_beyond(rows);
+        }
+        match self.order {
+            Order::ByAllKeys => lower(&mut self.picking.among_ties_beyond, rows),
+            _ => self.picks_beyond(rows),
         }
     }
 
     /// Notes that estimates decide which rows are seen, if there are more than so many.
     fn picks_beyond(&mut self, rows: usize) {
-        let before = if let InView::AllOrPicked(rows) = self.picking.in_view { rows } else { usize::MAX };
-        self.picking.in_view = InView::AllOrPicked(rows.min(before));
+        lower(&mut self.picking.by_estimates_beyond, rows);
     }
+}
+
+fn lower(most: &mut Option<usize>, rows: usize) {
+    *most = Some(rows.min(most.unwrap_or(rows)));
+}
+
+/// Whether any two of these rows are alike in all the columns that are not `estimated`.
+pub fn have_same_keys(rows: &RecordBatch, estimated: &[bool]) -> Result<bool> {
+    let keys = rows.columns().iter().zip(estimated).filter(|(_, is_estimated)| !**is_estimated);
+    let mut hashes = vec![0; rows.num_rows()];
+    create_hashes(keys.map(|(key, _)| key), &RandomState::default(), &mut hashes)?;
+    Ok(HashSet::<u64>::from_iter(hashes).len() < rows.num_rows())
 }

@@ -4,7 +4,7 @@
 
 use ballpark_cluster::QueryRequest;
 use ballpark_error::{Error, Result};
-use ballpark_finalize::Largest;
+use ballpark_finalize::{InView, Largest};
 
 use crate::text::parse_share;
 
@@ -17,16 +17,24 @@ pub struct Precision {
     pub confidence: f64,
     /// Some tools fail on a column that they did not ask for.
     pub bounds: bool,
+    /// No setting: the most rows that the client has asked for, apart from its SQL.
+    pub cap: Option<usize>,
 }
 
 impl Default for Precision {
     fn default() -> Self {
         let QueryRequest { until, largest, confidence, .. } = QueryRequest::default();
-        Self { until, largest, confidence, bounds: true }
+        Self { until, largest, confidence, bounds: true, cap: None }
     }
 }
 
 impl Precision {
+    /// A cursor, a pager or a grid may show only the first rows, and those are the luckiest.
+    pub fn in_view(self) -> InView {
+        const FIRST_ROWS: usize = 10;
+        InView::First(self.cap.map_or(FIRST_ROWS, |rows| rows.min(FIRST_ROWS)))
+    }
+
     pub fn with(mut self, name: &str, value: &str) -> Result<Self> {
         match (name, value.to_lowercase().as_str()) {
             ("until", "off" | "exact") => self.until = None,

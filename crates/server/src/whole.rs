@@ -22,7 +22,7 @@ use futures::{Stream, StreamExt};
 use crate::audit::Audit;
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
-use crate::picking::Picking;
+use crate::picking::{Picking, have_same_keys};
 use crate::precision::Precision;
 use crate::text::{self, changes_tables};
 use crate::wrapper::{self, Wrapper};
@@ -111,8 +111,7 @@ impl Gateway {
         check_length(sql).inspect_err(refused)?;
         let Some((wrapper, _, picking)) = self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
-            let last =
-                last_of(self.query(request_for(sql, precision, InView::All), caller, earshot).await?).await?;
+            let last = last_of(self.query(request_for(sql, precision, None), caller, earshot).await?).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
@@ -143,15 +142,22 @@ impl Gateway {
         let precision = Precision { bounds: true, largest, ..precision };
         let (began, mut asked) = (Instant::now(), precision);
         let (wrapper, is_history_whole) = (Arc::new(wrapper), self.gather_history_for(sql, caller).await);
+        let mut in_view = picking.in_view(false);
         let (mut last, plan, rows) = loop {
-            let (request, listener) =
-                (request_for(&wrapper.subquery, asked, picking.in_view), earshot.clone());
+            let (request, listener) = (request_for(&wrapper.subquery, asked, in_view), earshot.clone());
             let updates = self.coordinator.query(request, caller, move || listener.has_client()).await;
             let updates = updates.inspect_err(|error| self.metrics.refused(error))?;
             let last = last_of(updates.inspect(|update| audit.note(update))).await?;
             // So it ends if its client leaves now.
             audit.entry.outcome = "cancelled".into();
             let rows = table(&last, &last.estimated, precision)?;
+            if last.state == State::Stopped && in_view != picking.in_view(true) {
+                let (rows, estimated) = (rows.clone(), last.estimated.clone());
+                if self.coordinator.plan_aside(caller, move || have_same_keys(&rows, &estimated)).await? {
+                    in_view = picking.in_view(true);
+                    continue;
+                }
+            }
             let (given, around) = (widely_known_columns(rows.schema_ref()), wrapper.clone());
             let now = self.coordinator.now_of(&wrapper.subquery, &last, caller)?;
             let clock = caller.clock.clone();
@@ -216,7 +222,7 @@ impl Gateway {
                     let plan = wrapper.plan(columns.clone(), SystemTime::now(), clock)?;
                     let each = columns.fields().iter().enumerate();
                     let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
-                    let picking = Picking::of(&plan.logical, each)?;
+                    let picking = Picking::of(&plan.logical, each, precision.cap)?;
                     Ok(Some((wrapper, plan, picking)))
                 };
                 return self.coordinator.plan_aside(caller, planning).await;
@@ -226,11 +232,9 @@ impl Gateway {
     }
 }
 
-fn request_for(
-    sql: &str,
-    Precision { until, largest, confidence, .. }: Precision,
-    in_view: InView,
-) -> QueryRequest {
+fn request_for(sql: &str, precision: Precision, picked: Option<InView>) -> QueryRequest {
+    let (Precision { until, largest, confidence, .. }, in_view) =
+        (precision, picked.unwrap_or(precision.in_view()));
     // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
     let max_rows = if until.is_some() { usize::MAX } else { 1 };
     QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) }

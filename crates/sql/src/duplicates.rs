@@ -13,7 +13,8 @@ use datafusion::common::{Column, Result};
 use datafusion::functions_aggregate::expr_fn::{max, min};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Cast, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, binary_expr, lit,
+    Aggregate, Cast, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, Projection,
+    binary_expr, lit,
 };
 use itertools::Itertools;
 
@@ -24,6 +25,9 @@ pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         let LogicalPlan::Join(mut join) = node else { return Ok(Transformed::no(node)) };
         let asks_only_whether =
             matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
+        if asks_only_whether {
+            compute_keys_of_floats(&mut join)?;
+        }
         let columns = join.right.schema().columns();
         if asks_only_whether && !join.on.is_empty() && join.filter.is_none() && !columns.is_empty() {
             let keys = columns.into_iter().map(Expr::Column).collect();
@@ -93,4 +97,20 @@ fn by_extremes(join: &Join) -> Option<(LogicalPlan, Expr)> {
     let mut tests = tests.iter().copied().cloned().collect_vec();
     tests[at] = disjunction(compared)?;
     Some((LogicalPlan::Aggregate(right), conjunction(tests)?))
+}
+
+/// One group has both zeros, which a key such as `1 / x` tells apart. So those keys are computed before any grouping.
+fn compute_keys_of_floats(join: &mut Join) -> Result<()> {
+    let rows = join.right.schema().clone();
+    let mut columns = rows.columns().into_iter().map(Expr::Column).collect_vec();
+    for (_, key) in join.on.iter_mut().filter(|(_, key)| key.try_as_col().is_none()) {
+        let is_float = |it: &&Column| crate::dialect::type_of(&(*it).clone().into(), &rows).is_floating();
+        let Some(float) = key.column_refs().into_iter().filter(is_float).min() else { continue };
+        let name = Column::new(float.relation.clone(), format!("#of floats {}", columns.len()));
+        columns.push(std::mem::replace(key, name.clone().into()).alias_qualified(name.relation, name.name));
+    }
+    if columns.len() > rows.fields().len() {
+        join.right = LogicalPlan::Projection(Projection::try_new(columns, join.right.clone())?).into();
+    }
+    Ok(())
 }

@@ -14,7 +14,12 @@ pub fn equalities(a: &Expr, b: &Expr, schema: &dyn ExprSchema) -> Option<Vec<Exp
     let of = a.get_type(schema).ok().filter(|of| b.get_type(schema).is_ok_and(|other| other == *of))?;
     let filler = ScalarValue::new_default(&of).ok().filter(|filler| !filler.is_null())?;
     let filled = |key: &Expr| when(key.clone().is_null(), lit(filler.clone())).otherwise(key.clone()).ok();
-    Some(vec![filled(a)?.eq(filled(b)?), a.clone().is_null().eq(b.clone().is_null())])
+    Some(vec![filled(a)?.eq(filled(b)?), is_null(a).eq(is_null(b))])
+}
+
+/// With no cast. DataFusion leaves casts out of a key's name, and fails on two keys of one name.
+fn is_null(key: &Expr) -> Expr {
+    if let Expr::Cast(cast) = key { is_null(&cast.expr) } else { key.clone().is_null() }
 }
 
 /// It must run just before DataFusion looks for keys.

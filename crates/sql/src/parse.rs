@@ -130,7 +130,10 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if continues_a_text(&tokens) {
         return Err(ParserError::ParserError("a text goes on in the next line; join the two with ||".into()));
     }
-    let tokens = enclose_keys(part_isnull(trim_spaces(tokens))).into_iter().flat_map(part_sign).collect();
+    let tokens = enclose_keys(part_isnull(trim_spaces(fetch_as_limit(tokens))))
+        .into_iter()
+        .flat_map(part_sign)
+        .collect();
     Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
 }
 
@@ -212,6 +215,32 @@ fn trim_spaces(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     });
     for at in gaps.map(|(.., (at, _))| at).collect_vec().into_iter().rev() {
         tokens.insert(at, TokenWithSpan::new(Token::SingleQuotedString(" ".into()), tokens[at].span));
+    }
+    tokens
+}
+
+/// The parser takes only a bare number in `FETCH FIRST (..) ROWS ONLY`, and a parameter is bound in parentheses.
+fn fetch_as_limit(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let words = words(&tokens).collect_vec();
+    let is_at =
+        |at: usize, any: &[&str]| words.get(at).is_some_and(|(_, it)| any.iter().any(|word| is(it, word)));
+    let (mut open, mut clauses) = (Vec::new(), Vec::new());
+    for (at, (_, token)) in words.iter().enumerate() {
+        if **token == Token::LParen {
+            open.push(at);
+        } else if **token == Token::RParen
+            && let Some(start @ 2..) = open.pop()
+            && is_at(start - 2, &["fetch"])
+            && is_at(start - 1, &["first", "next"])
+            && is_at(at + 1, &["row", "rows"])
+            && is_at(at + 2, &["only"])
+        {
+            clauses.push([start - 2, start - 1, at + 1, at + 2].map(|at| words[at].0));
+        }
+    }
+    for [fetch, others @ ..] in clauses {
+        tokens[fetch].token = Token::make_keyword("LIMIT");
+        others.into_iter().for_each(|at| tokens[at].token = Token::Whitespace(Whitespace::Space));
     }
     tokens
 }
@@ -301,6 +330,10 @@ impl VisitorMut for Prepare {
                 let computed = fields.iter().filter(|field| !is_constant(field)).count();
                 self.tuple_fields = self.tuple_fields.max(1).saturating_mul(computed.max(1));
                 within(self.tuple_fields, MOST_TUPLE_FIELDS, "fields in tuples, were they nested")?;
+                // DataFusion makes a struct of a tuple only if that begins with a bare name or value.
+                if fields.first().is_some_and(|it| is_constant(it) && !matches!(it, Expr::Value(_))) {
+                    *expr = Expr::Struct { values: std::mem::take(fields), fields: Vec::new() };
+                }
             }
             Expr::Struct { .. } | Expr::Dictionary(_) => {
                 return ControlFlow::Break(Error::user("unsupported", "structs are not supported"));
@@ -450,7 +483,13 @@ fn doubles(expr: &Expr) -> bool {
 
 pub fn is_constant(expr: &Expr) -> bool {
     match expr {
-        Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_constant(expr),
+        Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } | Expr::Nested(expr) => is_constant(expr),
+        // A cast is spelled out with these.
+        Expr::Function(call)
+            if ["labelled", "text_for_instant", "text_for_uuid"].contains(&&*call.name.to_string()) =>
+        {
+            shorthand::arguments(call).is_some_and(|values| values.into_iter().all(is_constant))
+        }
         other => matches!(other, Expr::Value(_) | Expr::TypedString(_)),
     }
 }

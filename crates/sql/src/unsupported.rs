@@ -81,7 +81,7 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
     // It would take a NULL for less than any value.
     if let Expr::BinaryOp { left: value, op: Lt | LtEq | Gt | GtEq, .. } | Expr::Between { expr: value, .. } =
         expr
-        && matches!(**value, Expr::Tuple(_))
+        && matches!(**value, Expr::Tuple(_) | Expr::Struct { .. })
     {
         return Err(Error::user(
             "unsupported",

@@ -82,3 +82,17 @@ SELECT k, COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a GROUP BY k ORDE
 --: same or refused
 SELECT id, (k, x) IN (SELECT k, y FROM b) FROM a;
 SELECT k, COUNT(*) FILTER (WHERE id IN (SELECT y FROM b)) FROM a GROUP BY k ORDER BY COUNT(*) FILTER (WHERE id IN (SELECT k FROM b)), k LIMIT 1;
+
+--: case keys_that_tell_zeros_apart_or_differ_only_in_a_cast
+--: load t
+SELECT i AS id, round((i - 5) * 1e-3, 2) AS f, nullif(i % 7, 1) AS k, nullif(i % 5, 1)::INT AS j FROM range(30) r(i);
+--: same with and without estimates
+SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.f::TEXT = a.f::TEXT);
+SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.f::TEXT = a.f::TEXT AND b.id >= a.id);
+SELECT COUNT(*) FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE 1 / b.f = 1 / a.f);
+SELECT COUNT(*) FROM t a WHERE id < 0 OR EXISTS (SELECT 1 FROM t b WHERE 1 / b.f = 1 / a.f);
+SELECT b.f::TEXT, COUNT(*) FROM t a JOIN t b ON a.k = b.k GROUP BY 1;
+SELECT COUNT(*) FILTER (WHERE (a.id + 1) / b.f > 0), SUM(atan2(b.f, a.f - 1)) FROM t a JOIN t b ON a.k = b.k;
+SELECT COUNT(*) FROM t a WHERE f NOT IN (SELECT f::FLOAT FROM t WHERE id < 7);
+SELECT COUNT(*) FROM t a JOIN t b ON a.k IS NOT DISTINCT FROM b.j AND a.j IS NOT DISTINCT FROM b.j;
+SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.k IS NOT DISTINCT FROM b.j AND a.j IS NOT DISTINCT FROM b.j);

@@ -10,8 +10,9 @@
 use arrow::datatypes::DataType;
 use ballpark_sql::columns::Inputs;
 use ballpark_sql::{EXACT_SUM, Planned};
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, Operator, lit, when};
 use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
@@ -158,22 +159,47 @@ impl Fold {
             if !self.can_compute(&part, scope) {
                 return Ok(Transformed::no(part));
             }
-            let known = self.keys.iter().find(|(_, key)| *key == part).map(|(column, _)| column.clone());
-            let column = known.unwrap_or_else(|| {
-                let column = match part {
-                    Expr::Column(_) => part.clone(),
-                    _ => {
-                        let data_type = scope.type_of(&part);
-                        scope.define(part.to_string(), data_type, self.side)
-                    }
-                };
-                self.keys.push((column.clone(), part));
-                column
-            });
-            Ok(Transformed::new(column, true, TreeNodeRecursion::Jump))
+            Ok(Transformed::new(self.key(part, scope), true, TreeNodeRecursion::Jump))
         })?;
-        *expr = rewritten.data;
+        let signed = rewritten.data.transform_up(|mut part| {
+            for operand in telling_zeros_apart(&mut part) {
+                *operand = std::mem::take(operand).transform_up(|it| self.with_sign_of_zero(it, scope))?.data;
+            }
+            Ok(Transformed::yes(part))
+        })?;
+        *expr = signed.data;
         Ok(())
+    }
+
+    /// The column that holds it from now on.
+    fn key(&mut self, value: Expr, scope: &mut Scope) -> Expr {
+        if let Some((column, _)) = self.keys.iter().find(|(_, key)| *key == value) {
+            return column.clone();
+        }
+        let column = match value {
+            Expr::Column(_) => value.clone(),
+            _ => {
+                let data_type = scope.type_of(&value);
+                scope.define(value.to_string(), data_type, self.side)
+            }
+        };
+        self.keys.push((column.clone(), value));
+        column
+    }
+
+    /// A key has only one zero, so the sign of a float's travels as a key of its own.
+    fn with_sign_of_zero(
+        &mut self,
+        part: Expr,
+        scope: &mut Scope,
+    ) -> datafusion::error::Result<Transformed<Expr>> {
+        let known =
+            self.keys.iter().find(|(column, key)| *column == part && scope.type_of(key).is_floating());
+        let Some((_, key)) = known.cloned() else { return Ok(Transformed::no(part)) };
+        let of = scope.type_of(&key);
+        let float = |number: f64| ScalarValue::from(number).cast_to(&of).map(lit);
+        let is_negative_zero = key.clone().eq(float(0.0)?).and((float(1.0)? / key).lt(float(0.0)?));
+        when(self.key(is_negative_zero, scope), float(-0.0)?).otherwise(part).map(Transformed::yes)
     }
 
     /// Replaces the factors of a term that the fold can compute by their sum.
@@ -209,5 +235,18 @@ impl Fold {
 
     fn merges_rows_of(&self, input: usize, scope: &Scope) -> bool {
         !self.keys.iter().any(|(_, key)| is_unique_in(input, key, scope))
+    }
+}
+
+/// The operands for whose two zeros an expression has different values.
+fn telling_zeros_apart(expr: &mut Expr) -> &mut [Expr] {
+    match expr {
+        Expr::BinaryExpr(it) if it.op == Operator::Divide => std::slice::from_mut(&mut it.right),
+        Expr::ScalarFunction(call)
+            if ["text_of_float", "atan2", "cot", "power"].contains(&call.func.name()) =>
+        {
+            &mut call.args
+        }
+        _ => &mut [],
     }
 }

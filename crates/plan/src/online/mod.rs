@@ -146,11 +146,14 @@ fn laid_out(
     mut scope: Scope,
 ) -> Planned<(OnlinePlan, f64)> {
     substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
+    // Narrowing takes out the tests of one table.
+    let with_all_tests = query.clone();
     ranges::narrow(&mut query.block, &mut scope);
     scope.joint_predicates.clone_from(&query.block.predicates);
     let joined_rows = sizes::joined_rows(&query.block, &scope);
     let pilot = Pilot::of(&query.block, &scope)?;
-    let singled_out = naming::singled_out(&query, &scope);
+    let singled_out = naming::singled_out(&with_all_tests, &scope);
+    let singled_out_by_groups = naming::singled_out_by_groups(&query, &scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
@@ -228,6 +231,7 @@ fn laid_out(
         most_values,
         pairs_with_last_key,
         joined_rows,
+        singled_out_by_groups,
     };
     let cost = projection::cost(&plan, are_keys_long);
     Ok((plan, cost))

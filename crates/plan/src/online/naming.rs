@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use ballpark_sql::columns::Inputs;
+use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use itertools::Itertools;
@@ -44,8 +45,16 @@ pub fn singled_out(query: &Query, scope: &Scope) -> Inputs {
     let listed = values.into_iter().filter(|&(_, values)| values > FEW_VALUES).map(|(column, _)| column);
     let joined =
         exprs.iter().filter(|it| scope.inputs_of(it).count_ones() > 1).flat_map(|it| it.column_refs());
-    let columns: HashSet<_> =
-        joined.chain(listed).filter_map(|it| scope.stored(&it.clone().into())).collect();
+    told_apart_by(joined.chain(listed), scope)
+}
+
+/// The inputs whose rows an outer query can single out, by the keys of their groups.
+pub fn singled_out_by_groups(query: &Query, scope: &Scope) -> Inputs {
+    told_apart_by(query.groups.iter().flat_map(Expr::column_refs), scope)
+}
+
+fn told_apart_by<'a>(columns: impl Iterator<Item = &'a Column>, scope: &Scope) -> Inputs {
+    let columns: HashSet<_> = columns.filter_map(|it| scope.stored(&it.clone().into())).collect();
     // Rows that were shuffled together have the same shard key.
     let columns = columns.into_iter().filter(|&(input, at)| scope.facts(input).table.shard_key != Some(at));
     let combinations = columns.map(|(input, at)| (input, scope.facts(input).distinct(at).ceil()));

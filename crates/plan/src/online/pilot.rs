@@ -160,6 +160,10 @@ impl OnlinePlan {
     /// so in a block that `is_pooled` they are scaled up like any.
     pub(crate) fn make_a_block(&mut self, is_pooled: bool) {
         (self.recipe.keeps_replicates, self.pilot.block) = (true, Some(is_pooled));
+        let shuffled = self.recipe.shuffled().map(|(_, right)| right.rows.driver());
+        for driver in shuffled.into_iter().chain([self.recipe.rows.driver()]) {
+            self.recipe.sizings[driver].units.are_scattered |= self.singled_out_by_groups >> driver & 1 == 1;
+        }
         if is_pooled {
             self.key_of_a_group = None;
             self.recipe.sizings.iter_mut().for_each(|sizing| sizing.units.are_groups = false);

@@ -520,6 +520,7 @@ impl Conversation {
         }
         self.session.require_runnable(&sql)?;
         self.moved.push(name.into());
+        let cap = usize::try_from(max_rows).ok().filter(|&rows| rows > 0);
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
             None => {
@@ -527,7 +528,10 @@ impl Conversation {
                     true => timeout(TIME_TO_SYNC, self.wire.next()).await.unwrap_or(Ok(Next::More))?,
                     false => Next::More,
                 };
-                self.run(&sql, next).await?
+                self.session.cap = cap;
+                let reply = self.run(&sql, next).await;
+                self.session.cap = None;
+                reply?
             }
         };
         let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
@@ -540,8 +544,7 @@ impl Conversation {
             let told =
                 described.lock().get_or_insert_with(|| Told::new(rows.schema(), &sql, value_bytes)).clone();
             *rows = self.as_told(&told, rows).await?;
-            let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
-            let count = rows.num_rows().min(wanted);
+            let count = rows.num_rows().min(cap.unwrap_or(usize::MAX));
             let rest = after(rows, count);
             self.make_room_for_rows(Some(&rest))?;
             reply.unread = reply.unread.take().map_or_else(|| self.session.count(rows), Ok).map(Some)?;

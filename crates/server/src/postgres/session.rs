@@ -36,6 +36,8 @@ pub struct Session {
     transaction: Transaction,
     /// Who ran the last change. A rollback is recorded in their name, even if its cause is that their token is gone.
     changer: Option<Caller>,
+    /// The most rows that the Execute in hand asks for.
+    pub cap: Option<usize>,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Session {
             usual,
             transaction: Transaction::default(),
             changer: None,
+            cap: None,
         }
     }
 
@@ -174,7 +177,7 @@ impl Session {
     }
 
     fn precision(&self) -> Result<Precision> {
-        self.settings.precision(self.usual)
+        Ok(Precision { cap: self.cap, ..self.settings.precision(self.usual)? })
     }
 
     /// For rows that an earlier statement made, while they are sent. A fetch is never refused for them, since it frees them.
