@@ -11,7 +11,7 @@ come back. Answers lacked the load, and when the others came the catalog had for
 marks, so a coordinator that starts later knows of it too. A coordinator whose own folder [is a copy](d14-a-folder-put-back.md) asks as much.
 
 A catalog that is rolled back, with every coordinator's file system, to just what that worker has shows no loss. That is [D14](d14-a-witness-rolled-back.md)
-again: nothing that is up differs from a restart with one host down, so a cold start waits for that host. Nor are two hosts enough if both were down while others joined.
+again: nothing that is up differs from a restart with one host down, so a cold start waits for that host. If both were down while others joined, [no change is acknowledged](the-wait-of-a-cold-start.md).
 
 **Test.** `test_a_lost_catalog_is_not_made_again_*` and `test_D14_a_load_is_not_missed_when_the_catalog_*` in tests/defects/test_catalog.py.
 

@@ -9,9 +9,12 @@
 **Fix.** Every read asks. One that finds its name at another address refuses everything with `coordinator_replaced`, and writes nothing that could fork the log.
 It does not exit, as a retired one does: its supervisor would start it again, and it would take the name back.
 
-**What is left.** One that reaches no worker still gives the answers that need none, such as a table's count. All that it sees is what it would see if its workers were down and
-nobody had replaced it, and then those answers are right. So they can only be refused in both cases, which was not done.
+A query of a table that began while no worker answered does not end until one has, and says that it waits. So a count, which needs none, is not given from the old catalog. Nor is a query
+that waited out the cut, and would then have read its old snapshot.
+
+**What is left.** One that reaches only workers that are cut off with it sees just what it would if the others were down and nobody had replaced it. With a copy of everything in reach, the third
+promise then requires an answer. Listings are still given with no worker, since an operator needs them in an outage.
 
 **Tests.** tests/defects/test_replaced_coordinator.py.
 
-**Cost.** With one coordinator too, each query sends three small requests beside its read of the catalog, and waits up to 0.2 s for two replies.
+**Cost.** With one coordinator too, each query sends three small requests beside its read of the catalog, and waits up to 0.2 s for two replies. With every worker down, a count waits.

@@ -63,6 +63,13 @@ def start_on_trust(cluster, *workers):
     eventually(lambda: listens(cluster) and count_or_none(cluster))
 
 
+def sleep_through(cluster, *workers):
+    """They are sent nothing from here on. But they keep running, so that no later start is a cold one, whose wait would hide all else."""
+    for name in workers:
+        cluster.pause(name)
+    eventually(lambda: not any(it["up"] for it in status(cluster)["workers"] if it["name"] in workers))
+
+
 def test_D09_workers_that_were_displaced_as_witnesses_know_of_those_who_displaced_them(up):
     """The new workers are down when the old catalog comes back, so only the old ones can tell of them."""
     cluster = up("--workers 2 --copies 2")
@@ -748,19 +755,21 @@ def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_a
 def test_a_lost_catalog_is_not_made_again_on_the_word_of_one_worker_that_was_down_while_another_joined(up):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 1000))
-    cluster.kill("worker-0")
+    sleep_through(cluster, "worker-0")
     cluster.manage("add")
     cluster.load("t", ids(1000, 1005))
-    cluster.manage("down")
+    for name in ("coordinator-0", *WORKERS[1:]):
+        cluster.kill(name)
+    cluster.resume("worker-0")
     shutil.rmtree(cluster.dir / "catalog")
     # The second time, the coordinator finds the catalog filled.
     for _ in range(2):
-        cluster.manage("down")
         shutil.rmtree(data_dir(cluster, "coordinator-0"))
-        for name in ("coordinator-0", "worker-0"):
-            cluster.start(name)
+        cluster.start("coordinator-0")
+        eventually(lambda: listens(cluster))
         eventually(lambda: "until more workers answer" in cluster.log("coordinator-0").rsplit('"starting"', 1)[1], 20)
         assert count_or_none(cluster) is None
+        cluster.kill("coordinator-0")
     cluster.manage("up")
     assert count(cluster) == 1005
 

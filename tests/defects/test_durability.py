@@ -625,16 +625,17 @@ def test_D13_a_coordinator_that_slept_through_a_rollback_gives_no_answer_without
 
 def test_D14_a_rolled_back_catalog_gives_no_answer_while_the_witnesses_of_a_load_are_down(up):
     """A load is acknowledged with one worker down. The catalog is put back, and only that worker is up when the
-    coordinator starts."""
+    coordinator starts. It has kept running, so that this is no cold start."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     put_back = keep_catalog(cluster)
-    cluster.kill("worker-0")
+    cluster.pause("worker-0")
+    eventually(lambda: not status(cluster)["workers"][0]["up"])
     cluster.load("t", ids(1000, 1005))
     for name in ("coordinator-0", "worker-1", "worker-2"):
         cluster.kill(name)
     put_back()
-    cluster.start("worker-0")
+    cluster.resume("worker-0")
     cluster.start("coordinator-0")
     time.sleep(8)
     assert count_or_none(cluster) in (1005, None)

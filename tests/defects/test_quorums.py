@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, Refused, eventually
-from test_catalog import listens
+from test_catalog import listens, sleep_through
 from test_durability import count, count_or_none, data_dir, ids, keep_catalog, status
 
 SMALL = "--layout fixed --worker-flag=--memory=300 --worker-flag=--threads=1 --coordinator-flag=--memory=600"
@@ -59,29 +59,25 @@ def test_T01_a_rollback_to_an_earlier_replica_set_misses_no_load(up):
     eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
     first = seven_replicas(cluster)[:6]
     put_back = keep_catalog(cluster)
-    for dying in (first[:3], first[3:]):
-        for name in dying:
-            cluster.kill(name)
-        last = seven_replicas(cluster, without=dying)
-    # One worker sleeps through the load and keeps running, so that this is no cold start, and a quorum decides.
-    (sleeper,) = {it["name"] for it in status(cluster)["workers"]} - {*first, *last}
-    cluster.pause(sleeper)
-    eventually(lambda: not any(it["up"] for it in status(cluster)["workers"] if it["name"] == sleeper))
+    # The replicas keep running, so that this is no cold start, and a quorum decides.
+    for sleepers in (first[:3], first[3:]):
+        sleep_through(cluster, *sleepers)
+        last = seven_replicas(cluster, without=sleepers)
     cluster.load("t", ids(1000, 1005))
 
-    for name in ["coordinator-0", *last]:
-        cluster.kill(name)
+    cluster.kill("coordinator-0")
+    for name in set(cluster.nodes) - {"coordinator-0", *first}:
+        cluster.pause(name)
     put_back()
-    for name in cluster.nodes:
-        (data_dir(cluster, name) / "catalog-marks").unlink(missing_ok=True)
-    cluster.resume(sleeper)
-    for name in ["coordinator-0", *first]:
-        cluster.start(name)
+    (data_dir(cluster, "coordinator-0") / "catalog-marks").unlink()
+    for name in first:
+        cluster.resume(name)
+    cluster.start("coordinator-0")
     eventually(lambda: listens(cluster) and "catches up" in cluster.log("coordinator-0"))
     with pytest.raises(Refused, match="until more workers answer"):
         count(cluster)
     for name in last[:4]:
-        cluster.start(name)
+        cluster.resume(name)
     assert eventually(lambda: count_or_none(cluster), 30) == 1005
 
 

@@ -67,14 +67,31 @@ def test_FD11_a_coordinator_that_wakes_after_it_was_replaced_answers_no_more(clu
             assert any(code in str(count(cluster, cluster.urls[0])) for code in refusals)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down"
-)
 def test_FD11_nor_does_one_that_reaches_no_worker(cluster):
     cluster.pause("coordinator-0")
     with replacement(cluster, "--listen") as url:
         cluster.sql("INSERT INTO t VALUES (1)", url=url)
         cluster.resume("coordinator-0")
-        for _ in range(10):
-            if count(cluster, cluster.urls[0]) == 0:
-                raise StillOpen
+        for sql in ("SELECT COUNT(*) FROM t", "SELECT * FROM t", "SELECT SUM(k) FROM t WHERE k > 0"):
+            assert next(it["state"] for it in cluster.updates(sql) if it["state"] != "running") == "waiting"
+        assert cluster.sql("SELECT 1") == [[1]]
+
+
+def test_FD11_a_count_that_waits_for_a_worker_ends_when_one_is_back(cluster):
+    cluster.sql("INSERT INTO t VALUES (1)")
+    for name in ("worker-0", "worker-1"):
+        cluster.kill(name)
+    updates = cluster.updates("SELECT COUNT(*) FROM t")
+    assert any(it["state"] == "waiting" for it in updates)
+    cluster.start("worker-1")
+    assert [*updates][-1]["rows"] == [[1]]
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down")
+def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
+    cluster.pause("coordinator-0")
+    with replacement(cluster, "--listen") as url:
+        cluster.sql("DROP TABLE t", url=url)
+        cluster.resume("coordinator-0")
+        if cluster.sql("SHOW TABLES"):
+            raise StillOpen

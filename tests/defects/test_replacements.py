@@ -104,11 +104,14 @@ def test_a_coordinator_that_was_retired_while_paused_stops(up):
     assert "has been retired" in cluster.log("coordinator-1")
 
 
+def worker_flags(cluster, name, folder):
+    flags = [f"--name={name}", "--host=extra", f"--data-dir={folder}", "--listen=127.0.0.1:0"]
+    return [*flags, f"--credentials={cluster.dir}/credentials", f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}"]
+
+
 def run_worker(cluster, name, folder):
     """For one that is expected to be refused."""
-    flags = [f"--name={name}", "--host=extra", f"--data-dir={folder}", "--listen=127.0.0.1:0"]
-    flags += [f"--credentials={cluster.dir}/credentials", f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}"]
-    return cluster.run("worker", *flags, check=False, timeout=30)
+    return cluster.run("worker", *worker_flags(cluster, name, folder), check=False, timeout=30)
 
 
 def test_a_new_worker_does_not_put_out_a_running_one_of_its_name(up, tmp_path):

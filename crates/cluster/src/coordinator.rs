@@ -239,6 +239,8 @@ impl Coordinator {
             sleep((CHECKPOINT_PAUSE * segments as u32).clamp(self.history / 8, self.history * 2 / 3)).await;
             // A query can be resumed only from a snapshot that the log still has.
             let oldest_read = self.in_use().await.oldest_snapshot;
+            let untold = self.before_untold_joinings().first().map(|before| before.version);
+            let oldest_read = oldest_read.into_iter().chain(untold).min();
             let age = if self.upkeep.leads() { self.history } else { 2 * self.history };
             if let Err(error) = self.catalog.forget_unread(age, oldest_read).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");

@@ -18,13 +18,18 @@ use ballpark_storage::replace_file;
 use ballpark_transport::{Backoff, Request, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::copies::with;
+use crate::witness::Outages;
 use crate::{Coordinator, WorkerNode};
 
 const CLUSTER_FILE: &str = "cluster-id";
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A machine that is in reach refuses a connection to a stopped worker by then.
+const REFUSES_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
@@ -54,6 +59,8 @@ impl Request for Rejoin {
 pub(crate) struct Arrivals {
     waiting: Mutex<Vec<Worker>>,
     committing: tokio::sync::Mutex<()>,
+    /// The silent workers whose names others have asked for.
+    namesakes: Outages,
 }
 
 /// A place among those that wait, which is given up with the request. The worker may have moved by the next commit.
@@ -88,25 +95,65 @@ impl Coordinator {
         {
             return Err(Error::user("retired", format!("{} has left the cluster", join.worker.name)));
         }
-        let version = self.commit_join(join.worker).await?;
+        let is_retired = |known: &Worker| known.retiring && known.disk != join.worker.disk;
+        let version = match self.catalog.known().workers.get(&join.worker.name).is_some_and(is_retired) {
+            true => self.join_in_place_of_retired(join.worker).await?,
+            false => self.commit_join(join.worker).await?,
+        };
         self.offer_to_witnesses(version).await;
         Ok(self.catalog.cluster())
     }
 
-    /// A worker that joins with another disk strikes out the copies of its name, so whoever has those must have stopped.
+    /// A worker that joins with another disk strikes out the copies of its name, so whoever has those must have stopped. One that
+    /// is silent may only be paused or cut off, so it keeps its name until it is away, when its copies no longer count anyway.
     async fn require_free_name(&self, newcomer: &Worker) -> Result<()> {
         let snapshot = self.catalog.known();
-        if let Some(known) = snapshot.workers.get(&newcomer.name)
-            && known.disk != newcomer.disk
-            && known.address != newcomer.address
-            && self.disk_of(known).await.is_ok_and(|disk| disk == known.disk)
-        {
-            let Worker { name, address, .. } = known;
-            let message =
-                format!("a worker called {name} is running at {address}; stop it, or choose another --name");
-            return Err(Error::user("bad_settings", message));
+        let is_another = |known: &&Worker| known.disk != newcomer.disk && known.address != newcomer.address;
+        let Some(known @ Worker { name, address, .. }) =
+            snapshot.workers.get(&newcomer.name).filter(is_another)
+        else {
+            return Ok(());
+        };
+        let advice = "stop it, or choose another --name";
+        let is_gone = if self.peers.ping(address).await.is_ok() {
+            if self.disk_of(known).await.is_ok_and(|disk| disk == known.disk) {
+                self.arrivals.namesakes.note(known, false);
+                let message = format!("a worker called {name} is running at {address}; {advice}");
+                return Err(Error::user("bad_settings", message));
+            }
+            true
+        } else {
+            let knock = timeout(REFUSES_WITHIN, TcpStream::connect(address)).await;
+            matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+        };
+        if is_gone || self.has_stayed_away(known).await {
+            return Ok(());
         }
-        Ok(())
+        let message = format!(
+            "a worker called {name} is silent at {address}, and keeps its name for {:?} in case it is only paused or cut off; \
+             wait, or {advice}",
+            self.upkeep.away_after()
+        );
+        Err(Error::transient("unreachable", message))
+    }
+
+    /// For a worker that has just failed to answer. Upkeep may have no leader, so this coordinator counts the time too.
+    async fn has_stayed_away(&self, worker: &Worker) -> bool {
+        self.arrivals.namesakes.note(worker, true);
+        self.arrivals.namesakes.length(worker) >= Some(self.upkeep.away_after())
+            || self.is_away(&worker.name).await
+    }
+
+    pub(crate) async fn is_away(&self, worker: &String) -> bool {
+        self.upkeep_status().await.is_some_and(|status| status.away.contains(worker))
+    }
+
+    /// It was the former disk that was retired, so that retirement is over, and this worker is a new one.
+    async fn join_in_place_of_retired(&self, worker: Worker) -> Result<u64> {
+        self.replace_retiring_witnesses().await?;
+        let join = || Change::Join(vec![worker.clone()]);
+        let parts = vec![join(), Change::Remove { worker: worker.name.clone() }, join()];
+        Ok(self.catalog.commit(Change::Together(parts)).await?.version)
     }
 
     /// Returns a version that has the worker.

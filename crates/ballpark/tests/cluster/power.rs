@@ -91,6 +91,18 @@ fn an_acknowledged_load_outlives_whatever_was_not_synced() -> Result<()> {
 
     Unsynced::after(&fs::read_to_string(&trace)?, acknowledged).lose(dir)?;
     assert_eq!(hosts(&harness, &[])?, copies);
+    // A trusted start would overrule a fork, or marks that the log lacks, so this one has none. It runs on links to the same
+    // files, which are no copies, and leaves the folders as the power left them.
+    let (folders, aside) = (["data", "catalog"], harness.path("aside"));
+    fs::create_dir(&aside)?;
+    ensure!(Command::new("cp").arg("-al").args(folders).arg(&aside).current_dir(dir).status()?.success());
+    cluster.up_again()?;
+    harness.check(TOTALS).context("with every node")?;
+    cluster.down()?;
+    for folder in folders {
+        fs::remove_dir_all(dir.join(folder))?;
+        fs::rename(aside.join(folder), dir.join(folder))?;
+    }
     // Either host will do, before the other can make up for anything. A cold start without one takes the operator's word.
     trust_the_catalog(&harness)?;
     for (worker, other) in [("worker-0", "worker-1"), ("worker-1", "worker-0")] {

@@ -233,6 +233,7 @@ impl Coordinator {
             }
         };
         let caller = &*caller.as_of(&self.catalog.known())?;
+        let unchecked = self.unchecked_read(began);
         let snapshot = self.sight_of(&snapshot, caller, request.resume.is_some());
         let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));
         let timeout = caller
@@ -274,6 +275,7 @@ impl Coordinator {
             interest,
             replanned: None,
             outer: None,
+            unchecked,
             caller: caller.clone(),
         };
         let query = match planning {

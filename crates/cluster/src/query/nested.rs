@@ -101,6 +101,7 @@ impl Run {
             publisher,
             interest: Default::default(),
             replanned: None,
+            unchecked: None,
             outer: Some(Outer { block, reports: reports.clone() }),
             caller: self.caller.clone(),
         };

@@ -27,6 +27,7 @@ use super::steer::SharedInterest;
 use super::waiting::ESTRANGED;
 use super::{QueryRequest, State};
 use crate::reachability::Verdict;
+use crate::witness::UncheckedRead;
 use crate::{Caller, Cancellation, Coordinator, exact};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -45,6 +46,8 @@ pub(super) struct Run {
     pub replanned: Option<Reading>,
     /// Present if this is only one block of a nested query.
     pub outer: Option<Outer>,
+    /// Present if no worker could say that the snapshot was current.
+    pub unchecked: Option<UncheckedRead>,
 }
 
 pub(super) enum Ending {
@@ -164,12 +167,39 @@ impl Run {
             || says_that_it_waits() || matches!(reading, Reading::Exact(_)) && coordinator.is_isolated();
         loop {
             tokio::select! {
-                ending = self.read(reading, wanted) => return ending,
+                ending = self.read_if_current(reading, wanted) => return ending,
                 error = until_better_elsewhere(&coordinator, &is_waiting) => return Err(error),
                 () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
             }
             until(&has_client).await;
         }
+    }
+
+    async fn read_if_current(&mut self, reading: &Reading, wanted: Wanted) -> Result<Ending> {
+        let unchecked = self.unchecked.filter(|_| !self.publisher.latest().inputs.is_empty());
+        let coordinator = self.coordinator.clone();
+        let mut check = Box::pin(async {
+            match unchecked {
+                Some(read) => coordinator.check_read(read).await,
+                None => Ok(()),
+            }
+        });
+        let (checked, mut is_checked) = (&mut check, false);
+        let ending = tokio::select! {
+            biased;
+            Err(outdated) = checked.inspect(|_| is_checked = true) => return Err(outdated),
+            ending = self.read(reading, wanted) => ending?,
+        };
+        if is_checked {
+            return Ok(ending);
+        }
+        if let Ok(checked) = tokio::time::timeout(LEAST_WAIT, &mut check).await {
+            return checked.map(|()| ending);
+        }
+        self.publisher.unreachable((0..self.snapshot.partitions).collect());
+        check.await?;
+        self.publisher.unreachable(Vec::new());
+        Ok(ending)
     }
 
     async fn read(&mut self, reading: &Reading, wanted: Wanted) -> Result<Ending> {

@@ -94,6 +94,10 @@ impl Upkeep {
         Self { options, status, handicap, readers, notes }
     }
 
+    pub fn away_after(&self) -> Duration {
+        self.options.away_after
+    }
+
     pub fn leads(&self) -> bool {
         self.status.lock().is_some()
     }

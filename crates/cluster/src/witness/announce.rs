@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{LAPSE, Reach, Snapshot};
+use ballpark_catalog::{LAPSE, Reach, Snapshot, Worker};
 use ballpark_error::Result;
 use ballpark_transport::{Request, Router};
 use futures::future::{join_all, try_join_all};
@@ -35,7 +35,7 @@ struct Announce {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Heeded {
-    /// The catalog has the worker at another address, so it should join again.
+    /// The catalog has the worker at another address, or has given its name to one that is now away. So it should join again.
     is_misplaced: bool,
     /// For one that should have been told of them, and was away.
     marks: Marks,
@@ -80,7 +80,7 @@ impl Coordinator {
     async fn heed(&self, Announce { from, mirror, marks, is_copy }: Announce) -> Result<Heeded> {
         let worker = &from.worker;
         self.require_own(&from)?;
-        // One that the catalog lacks may have been retired, and one with another disk replaced. Neither comes back.
+        // One that the catalog lacks may have been retired, and does not come back.
         let is_misplaced = |snapshot: &Snapshot| {
             snapshot
                 .workers
@@ -109,8 +109,10 @@ impl Coordinator {
             && own.cluster == self.catalog.cluster()
             && self.bears_out(&own)
             && (is_copy || self.markers(&snapshot).iter().any(|marker| marker.name == worker.name));
+        let is_successor = |it: &Worker| it.disk != worker.disk && !it.retiring;
+        let is_replaced = snapshot.workers.get(&worker.name).is_some_and(is_successor);
         Ok(Heeded {
-            is_misplaced: is_misplaced(&snapshot),
+            is_misplaced: is_misplaced(&snapshot) || is_replaced && self.is_away(&worker.name).await,
             marks: if is_owed { own } else { Marks::default() },
             are_current: is_copy && is_serving,
         })

@@ -28,8 +28,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::hearing::Hearing;
+use super::hearing::{Heard, Hearing};
 use super::marks::{ForgetMarks, Marks, NOTE_WITHIN};
+use super::waits::{at_a_cold_start, lacking, names_of, too_few_heard, without_workers};
 use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
 use crate::coordinator::patiently;
@@ -44,7 +45,6 @@ const REFUSE_AFTER: Duration = Duration::from_secs(3);
 const SKIPPED_AFTER_A_LOSS: u64 = 64;
 /// How long a trusted catalog waits for one more worker. Once written to, it overrules any that knows more.
 const TRUST_AFTER: Duration = Duration::from_secs(2);
-const MOST_NAMED: usize = 10;
 
 pub(crate) struct Doubts {
     hearing: Mutex<Hearing>,
@@ -55,7 +55,7 @@ pub(crate) struct Doubts {
     /// Those that have been heard of, and that the log did not bear out.
     missed: Mutex<Vec<Marks>>,
     /// The last number that a snapshot may have been shown under, before the log lost it.
-    lost_number: AtomicU64,
+    pub(super) lost_number: AtomicU64,
     /// Shared by those who are adding a mirror to the log, which nobody may judge when it is half done.
     adding: tokio::sync::RwLock<()>,
     settings: Settings,
@@ -259,8 +259,7 @@ impl Coordinator {
             if self.has_caught_up() && !self.catalog.standing().is_confirmed() {
                 let snapshot = self.catalog.known();
                 let is_silent = |worker: &&Worker| !worker.retiring && self.peers.is_silent(&worker.address);
-                let silent = snapshot.workers.values().filter(is_silent).take(MOST_NAMED);
-                let names = silent.map(|worker| &worker.name).join(", ");
+                let names = names_of(&Vec::from_iter(snapshot.workers.values().filter(is_silent)));
                 if !names.is_empty() {
                     let message = format!(
                         "this coordinator has yet to make sure that the catalog is current, and has no answer from {names}; try again"
@@ -320,13 +319,13 @@ impl Coordinator {
                 Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
                     lacking(version, &hearing, &snapshot)
                 }
-                Ok(Ok(snapshot)) if !self.has_caught_up() && hearing.is_cold_without_witnesses(&snapshot) => {
-                    too_few_heard(&hearing, &snapshot)
+                Ok(Ok(ref snapshot)) if let Some(wait) = hearing.cold_wait(&snapshot) => {
+                    at_a_cold_start(wait)
                 }
                 Ok(Ok(snapshot)) => {
                     match hearing.patience(&snapshot, self.may_have_lost_entries(&snapshot)) {
                         Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
-                        _ => too_few_heard(&hearing, &snapshot),
+                        _ => too_few_heard(&hearing.awaited(&snapshot)),
                     }
                 }
                 Err(error) if error.code == "catalog_unavailable" => error,
@@ -504,7 +503,8 @@ impl Coordinator {
             if excerpt.end() <= self.catalog.known().version {
                 self.weigh_word_of(worker, marks).await?;
                 let disk = word.disk.clone();
-                self.doubts.hearing.lock().note(round, worker, word);
+                let heard = Heard { word, mirror_end: excerpt.end(), acknowledged: marks.acknowledged };
+                self.doubts.hearing.lock().note(round, worker, heard);
                 return Ok(disk);
             }
         }
@@ -527,40 +527,4 @@ impl Coordinator {
             after = last;
         }
     }
-}
-
-fn without_workers(has_lost_data: bool) -> Error {
-    let message = if has_lost_data {
-        "the catalog has no workers, but its cluster is not new; start the workers, and it will catch up from their \
-         mirrors, or give that cluster up by starting the coordinators once with --new-cluster"
-    } else {
-        "the catalog is empty; if this is a new cluster, start a coordinator once with --new-cluster, and if not, start \
-         the workers that it had, and it will catch up from their mirrors"
-    };
-    Error::transient("no_workers", message)
-}
-
-fn names_of(unheard: &[&Worker]) -> String {
-    let more = if unheard.len() > MOST_NAMED { " and others" } else { "" };
-    unheard.iter().take(MOST_NAMED).map(|worker| &worker.name).join(", ") + more
-}
-
-fn lacking(version: u64, hearing: &Hearing, snapshot: &Snapshot) -> Error {
-    let names = names_of(&hearing.unheard(snapshot));
-    let names = if names.is_empty() { "any worker that has joined since" } else { &names };
-    let message = format!(
-        "the catalog was rolled back, and lacks changes that were acknowledged, up to snapshot {version}; start {names}, \
-         or put back its newest data, or give them up by starting every coordinator with --trust-catalog"
-    );
-    Error::transient("catalog_unavailable", message)
-}
-
-fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
-    let names = names_of(&hearing.awaited(snapshot));
-    let message = format!(
-        "this coordinator cannot tell that the catalog is current until more workers answer; start {names} with this same release, \
-         or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
-    );
-    let mismatch = ballpark_transport::recent_mismatch().map(|mismatch| format!("{mismatch}. Until then "));
-    Error::transient("catalog_unavailable", mismatch.unwrap_or_default() + &message)
 }

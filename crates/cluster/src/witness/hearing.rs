@@ -9,7 +9,10 @@
 //!
 //! Even then it gives the other workers a moment. A worker's disk may be as old as the catalog's, as when they share
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
-//! So at a *cold start*, when no process that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
+//! So at a *cold start*, when no witness that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
+//!
+//! One that then comes on an empty or copied disk cannot tell what it had. It is done without only if all the others know of the
+//! same last change. If one does not, it was down or has been rolled back, and the missing disk may be the last to know more.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -32,11 +35,29 @@ pub(super) struct Word {
     pub has_served: bool,
 }
 
+#[derive(Clone)]
+pub(super) struct Heard {
+    pub word: Word,
+    pub mirror_end: u64,
+    /// By its marks.
+    pub acknowledged: u64,
+}
+
+/// Why a cold start has to wait.
+pub(super) enum ColdWait<'s> {
+    Unheard(Vec<&'s Worker>),
+    /// The first have come without their own disks, and the second lack changes that were acknowledged.
+    Disks {
+        missing: Vec<&'s Worker>,
+        behind: Vec<&'s Worker>,
+    },
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Hearing {
     /// An answer to a question of an earlier round may be older than the lapse.
     pub round: u64,
-    words: HashMap<String, Word>,
+    words: HashMap<String, Heard>,
 }
 
 impl Hearing {
@@ -44,14 +65,14 @@ impl Hearing {
         *self = Self { round: self.round + 1, words: HashMap::new() };
     }
 
-    pub fn note(&mut self, round: u64, worker: &Worker, word: Word) {
+    pub fn note(&mut self, round: u64, worker: &Worker, heard: Heard) {
         if round == self.round {
-            self.words.insert(worker.name.clone(), word);
+            self.words.insert(worker.name.clone(), heard);
         }
     }
 
     pub fn word_of(&self, worker: &Worker) -> Option<&Word> {
-        self.words.get(&worker.name)
+        self.words.get(&worker.name).map(|heard| &heard.word)
     }
 
     pub fn len(&self) -> usize {
@@ -74,11 +95,41 @@ impl Hearing {
         }
     }
 
-    /// Whether this is a cold start, at which a witness that has not answered may be the only one to know of a change.
-    pub fn is_cold_without_witnesses(&self, snapshot: &Snapshot) -> bool {
+    /// `None` unless this is a cold start, at which a disk that is out of reach may be the only one to know of a change.
+    pub fn cold_wait<'s>(&self, snapshot: &'s Snapshot) -> Option<ColdWait<'s>> {
+        let replicas = &snapshot.replicas;
         let is_witness =
-            |it: &&Worker| snapshot.replicas.spans_all_hosts() || snapshot.replicas.has_member(&it.name);
-        !self.words.values().any(|word| word.has_served) && self.unheard(snapshot).iter().any(is_witness)
+            |it: &&Worker| !it.retiring && (replicas.spans_all_hosts() || replicas.has_member(&it.name));
+        let witnesses = snapshot.workers.values().filter(is_witness);
+        let heard = witnesses.clone().filter_map(|it| Some((it, self.words.get(&it.name)?)));
+        if heard.clone().any(|(it, its)| its.word.has_served && its.word.disk == it.disk) {
+            return None;
+        }
+        let unheard: Vec<_> = witnesses.clone().filter(|it| self.word_of(it).is_none()).collect();
+        if !unheard.is_empty() {
+            return Some(ColdWait::Unheard(unheard));
+        }
+        // A cluster that was copied whole has no other disks to wait for.
+        if heard.clone().all(|(_, its)| its.word.is_copy) {
+            return None;
+        }
+        let (usual, last) =
+            (usual_witnesses(snapshot), heard.clone().map(|(_, its)| its.acknowledged).max()?);
+        let is_behind = |(it, its): &(&Worker, &Heard)| {
+            usual.contains(it) && its.word.disk == it.disk && its.mirror_end.max(its.acknowledged) < last
+        };
+        let behind: Vec<_> = heard.filter(is_behind).map(|(it, _)| it).collect();
+        let is_missed = |it: &&Worker| !self.vouches(it, &usual) && behind.iter().any(|other| other != it);
+        let missing: Vec<_> = witnesses.filter(is_missed).collect();
+        (!missing.is_empty()).then_some(ColdWait::Disks { missing, behind })
+    }
+
+    fn vouches(&self, worker: &Worker, usual_witnesses: &[&Worker]) -> bool {
+        self.word_of(worker).is_some_and(|word| {
+            !word.is_copy
+                && word.disk == worker.disk
+                && (word.has_mirror || !usual_witnesses.contains(&worker))
+        })
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
@@ -87,11 +138,7 @@ impl Hearing {
             return Some(Duration::ZERO);
         }
         let usual = usual_witnesses(snapshot);
-        let vouches = |worker: &Worker| {
-            self.word_of(worker).is_some_and(|word| {
-                !word.is_copy && word.disk == worker.disk && (word.has_mirror || !usual.contains(&worker))
-            })
-        };
+        let vouches = |worker: &Worker| self.vouches(worker, &usual);
         let staying = snapshot.workers.values().filter(|it| !it.retiring);
         let lacking: HashSet<_> = staying.clone().filter(|it| !vouches(it)).map(|it| &it.host).collect();
         let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !lacking.contains(host)).collect();
@@ -128,6 +175,11 @@ mod tests {
         }
     }
 
+    fn heard(worker: &Worker, has_mirror: bool) -> Heard {
+        let word = Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true };
+        Heard { word, mirror_end: has_mirror.into(), acknowledged: 0 }
+    }
+
     fn propose(snapshot: &Snapshot, members: Range<u32>) -> Snapshot {
         snapshot
             .after(&Change::ProposeReplicas(ReplicaSet::Members(members.map(|n| n.to_string()).collect())))
@@ -152,11 +204,7 @@ mod tests {
     fn is_read_quorum(snapshot: &Snapshot, answers: impl Fn(&Worker) -> bool) -> bool {
         let mut hearing = Hearing::default();
         for worker in snapshot.workers.values().filter(|it| answers(it)) {
-            hearing.note(
-                0,
-                worker,
-                Word { disk: worker.disk.clone(), has_mirror: true, is_copy: false, has_served: true },
-            );
+            hearing.note(0, worker, heard(worker, true));
         }
         hearing.patience(snapshot, true).is_some()
     }
@@ -200,11 +248,7 @@ mod tests {
         let patience = |mirrors: &[bool]| {
             let mut hearing = Hearing::default();
             for (worker, &has_mirror) in workers.iter().zip(mirrors) {
-                hearing.note(
-                    0,
-                    worker,
-                    Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true },
-                );
+                hearing.note(0, worker, heard(worker, has_mirror));
             }
             hearing.patience(&snapshot, true)
         };

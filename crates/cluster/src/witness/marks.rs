@@ -21,9 +21,7 @@ use std::time::{Duration, SystemTime};
 use ballpark_catalog::{Fingerprint, LAPSE, Snapshot, Worker};
 use ballpark_storage::replace_file_with;
 use ballpark_transport::{Request, Router};
-use futures::StreamExt;
-use futures::future::{join_all, ready};
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -38,9 +36,6 @@ const FILE: &str = "catalog-marks";
 const HOSTS_TOLD: usize = 7;
 /// A worker whose disk is slow holds up an acknowledgment for no longer.
 pub(super) const NOTE_WITHIN: Duration = Duration::from_millis(500);
-/// A reader asks one worker more than it waits for, so that a slow one costs nothing.
-const RECALLED_FROM: usize = 2;
-const RECALL_WITHIN: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Marks {
@@ -169,7 +164,7 @@ impl Request for ToWorker<Marks> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RecallMarks;
+pub(super) struct RecallMarks;
 
 impl Request for ToWorker<RecallMarks> {
     const METHOD: &'static str = "recall_marks";
@@ -230,22 +225,6 @@ impl Coordinator {
             timeout(NOTE_WITHIN, noting),
             self.tell_others()
         );
-    }
-
-    /// What a few workers have been told. Another coordinator may have acknowledged a change, and failed to reach this one.
-    /// It need not be one that this one's log lists, since it may have been started on a catalog of its own in this one's place.
-    pub(super) async fn recall_marks(&self) -> Vec<Marks> {
-        let (snapshot, mut recalled) = (self.catalog.known(), Vec::new());
-        let asked = self.markers(&snapshot).into_iter().take(RECALLED_FROM + 1);
-        let replies: FuturesUnordered<_> = asked.map(|worker| self.order(worker, RecallMarks)).collect();
-        let mut replies = replies.filter_map(|reply| ready(reply.ok())).take(RECALLED_FROM);
-        let recalling = async {
-            while let Some(marks) = replies.next().await {
-                recalled.push(marks);
-            }
-        };
-        let _ = timeout(RECALL_WITHIN, recalling).await;
-        recalled
     }
 
     /// Whether the log, as far as it has been read, has the change that was acknowledged.

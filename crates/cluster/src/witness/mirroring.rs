@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::handover::{add_earlier_workers, require_an_earlier_worker};
 use super::{TRY_AGAIN_AFTER, quorum, usual_witnesses};
 use crate::Coordinator;
 
@@ -47,9 +48,10 @@ impl Laggards {
 
 impl Coordinator {
     pub(super) async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
+        let first_untold = self.before_untold_joinings().first().map_or(u64::MAX, |before| before.version);
         let (snapshot, laggards) = (self.catalog.known(), &self.witnesses.laggards);
-        let mut earlier = self.catalog.before_workers_joined(self.witnesses.handed_over.load(Relaxed));
-        earlier.retain(|before| before.version < snapshot.version && before.replicas.spans_all_hosts());
+        let mut earlier = self.before_joinings(self.witnesses.handed_over.load(Relaxed).min(first_untold));
+        earlier.retain(|before| before.version < snapshot.version);
         let last_joining = earlier.last().map_or(0, |before| before.version + 1);
         let versions = *versions.start()..=last_joining.max(*versions.end());
         let (mut done, mut failures) = (HashSet::<&str>::new(), HashMap::<&str, Error>::new());
@@ -67,9 +69,12 @@ impl Coordinator {
             let Some(mut witnesses) = chosen else {
                 return Err(too_few_witnesses(&snapshot, can, failures.values().next()));
             };
-            // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
+            // One earlier worker will do, or a lost one could never be replaced. The others are told later.
             let mut is_handed_over = true;
             for before in &earlier {
+                if before.version >= first_untold {
+                    require_an_earlier_worker(before, &snapshot, can)?;
+                }
                 is_handed_over &= add_earlier_workers(&mut witnesses, before, &snapshot, is_prompt)
                     || add_earlier_workers(&mut witnesses, before, &snapshot, can);
             }
@@ -77,6 +82,10 @@ impl Coordinator {
             if witnesses.is_empty() {
                 if is_handed_over {
                     self.witnesses.handed_over.fetch_max(snapshot.version, Relaxed);
+                }
+                if last_joining > first_untold {
+                    // So no coordinator needs the earlier workers for it again.
+                    self.mark_acknowledged(last_joining).await;
                 }
                 return Ok(());
             }
@@ -159,25 +168,4 @@ fn too_few_witnesses(snapshot: &Snapshot, can: impl Fn(&Worker) -> bool, cause: 
         Some(cause) => cause.clone().during(message),
         None => Error::transient("too_few_copies", message),
     }
-}
-
-/// Adds workers that were there `before`, until the witnesses have enough of their hosts. Says whether they do.
-fn add_earlier_workers<'s>(
-    witnesses: &mut Vec<&'s Worker>,
-    before: &Snapshot,
-    now: &'s Snapshot,
-    can: impl Fn(&Worker) -> bool,
-) -> bool {
-    let host_then =
-        |worker: &Worker| before.workers.get(&worker.name).filter(|it| !it.retiring).map(|it| &it.host);
-    let mut hosts: HashSet<_> = witnesses.iter().filter_map(|witness| host_then(witness)).collect();
-    for worker in before.workers.keys().filter_map(|name| now.workers.get(name)) {
-        if hosts.len() >= before.hosts_needed() {
-            break;
-        }
-        if host_then(worker).is_some_and(|host| can(worker) && hosts.insert(host)) {
-            witnesses.push(worker);
-        }
-    }
-    before.workers.is_empty() || hosts.len() >= before.hosts_needed()
 }

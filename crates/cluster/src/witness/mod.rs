@@ -26,22 +26,26 @@
 //! two of the earlier hosts. A witness whose disk is new or a copy, or that has no mirror, counts towards no read quorum.
 //!
 //! The argument assumes that a witness is not rolled back unseen together with the catalog, which `marks` guards against.
-//! It also yields to the operator in two cases, since lost machines could otherwise never be replaced: a worker may join
-//! while the earlier hosts are down, and a set of which most members have been retired needs only as many as stay.
+//! It also yields to the operator in two cases, since lost machines could otherwise never be replaced: workers may join
+//! in the place of earlier ones that are retired, and a set of which most members have been retired needs only as many as stay.
 //!
 //! - `quorum`: whom a change is sent to, `mirroring`: sending it, and `reconfigure`: replacing the members that are down.
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
-//! - `hearing`: when enough workers have answered for that.
+//! - `hearing`: when enough workers have answered for that, and `waits`: what it says until then.
+//! - `handover`: how earlier workers learn of those who join, and `recall`: how a reader learns that its catalog is outdated.
 //! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
 //! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
 mod announce;
 mod doubt;
+mod handover;
 mod hearing;
 mod marks;
 mod mirroring;
 mod quorum;
+mod recall;
 mod reconfigure;
+mod waits;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -61,6 +65,8 @@ use self::hearing::Word;
 use self::marks::Marks;
 pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
+pub(crate) use self::recall::UncheckedRead;
+pub(crate) use self::reconfigure::Outages;
 use crate::copies::with;
 use crate::disk::ENDS_WITHIN;
 use crate::health::not_at_its_address;
@@ -202,6 +208,8 @@ pub(crate) struct Witnesses {
     witnessed: AtomicU64,
     /// The last that other nodes have been asked to note in their place.
     marked: AtomicU64,
+    /// When the last question for the workers' marks was put, of those that one answered.
+    recalled: Mutex<Option<Instant>>,
     /// Since when no change could be made safe, and the version at which a worker had last joined by then.
     lacking: Mutex<Option<(Instant, u64)>>,
     /// When workers said that they were stopping, by name, with the version at which each had started.
@@ -297,22 +305,6 @@ impl Coordinator {
             snapshot = self.read_snapshot(may_leave) => snapshot,
             refusal = self.held_up_by_silent_workers(FIRST_LINE_WITHIN), if may_leave => Err(refusal),
         }
-    }
-
-    async fn read_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
-        let read = || self.catalog.latest_in_a_hurry(!may_leave);
-        let (snapshot, recalled) = tokio::join!(read(), self.recall_marks());
-        let mut snapshot = snapshot?;
-        let is_news = |marks: &Marks| marks.acknowledged > snapshot.version || !self.bears_out(marks);
-        if let Some(news) = recalled.into_iter().filter(is_news).max_by_key(|marks| marks.acknowledged) {
-            // Most likely it was acknowledged during the read.
-            snapshot = read().await?;
-            if !self.bears_out(&news) {
-                self.weigh(news).await?;
-                snapshot = read().await?;
-            }
-        }
-        Ok(snapshot)
     }
 
     /// Comes before a version's number is shown, so that it never goes to other rows if the catalog loses it. The

@@ -14,9 +14,9 @@ use crate::Coordinator;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 const REPLACED_WITHIN: Duration = Duration::from_secs(20);
 
-/// The workers that could not be sent the log when that was last tried, by name.
+/// The workers that failed when they were last tried, by name.
 #[derive(Default)]
-pub(super) struct Outages(Mutex<HashMap<String, Outage>>);
+pub(crate) struct Outages(Mutex<HashMap<String, Outage>>);
 
 struct Outage {
     began: Instant,
@@ -34,7 +34,7 @@ impl Outages {
         }
     }
 
-    fn length(&self, worker: &Worker) -> Option<Duration> {
+    pub fn length(&self, worker: &Worker) -> Option<Duration> {
         self.recent().get(&worker.name).map(|outage| outage.last_seen - outage.began)
     }
 

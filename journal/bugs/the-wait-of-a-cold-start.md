@@ -1,0 +1,24 @@
+# SE01, SE02, SE03: ways round the wait of a cold start
+
+**Found by.** [A model tester of that wait](../checks/finds/cold-start.md). Each showed as a count of 1,000 after 1,005 rows were acknowledged.
+
+| Id | Cause | Fix | Cost |
+|---|---|---|---|
+| SE01 | Only a coordinator that was starting waited, and not one that had been paused. | The wait follows any doubt. | After a lapse that no coordinator can vouch for, with every witness restarted and one down, it waits. |
+| Found by reading | Any worker that had kept running ended the wait, though it was retired, or no witness and so told nothing. | Only a witness does, on its own disk. | A large cluster waits if all its replicas restart with the coordinators, and one stays down. |
+| SE02, W10 | A change was acknowledged by newcomers of whom no earlier worker knew. | It needs one earlier worker, or the retirement of one (`witness/handover`). The joining is then noted in the marks, so nobody needs that worker again. No checkpoint passes it meanwhile. | With every earlier worker down, new ones take no change until an operator retires the old. |
+| SE03 | A witness counted as heard by its name. | One that cannot vouch for its disk ends the wait only if every other knows of the last acknowledged change. | A host that is down for a change, then a loss of all power that costs a second host's disk, takes `--trust-catalog`. |
+
+The message names the workers, says why a quorum is not enough, and what to do.
+
+**What is left of SE03, and why.** Take hosts A, B and C, and two runs.
+
+1. The power fails, and B's disk dies of it. All start, B on a new disk.
+2. C dies, and with no change in between, the disks of the catalog and A are snapshotted. A load goes to A and B. All stop, the snapshots are put back, and all start, B on an empty folder.
+
+Every disk and every process is the same in both. The first is an ordinary fault, which must need no operator, so the second is answered too. It takes the loss of both disks that had the load.
+To wait whenever a disk is new was weighed, and so was to excuse only a clean stop. Both keep the cluster down in the first run.
+
+A cluster that has acknowledged nothing yet is exempt from SE02's rule, so that a first worker which fails cannot block it. A rollback that far has no table to answer from.
+
+**Tests.** tests/defects/test_cold_starts.py. The tests that the wait had masked now keep a witness running, and `power.rs` begins with a start that is not trusted.
