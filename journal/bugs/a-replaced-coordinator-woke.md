@@ -18,3 +18,16 @@ promise then requires an answer. Listings are still given with no worker, since 
 **Tests.** tests/defects/test_replaced_coordinator.py.
 
 **Cost.** With one coordinator too, each query sends three small requests beside its read of the catalog, and waits up to 0.2 s for two replies. With every worker down, a count waits.
+
+## RF05: the old one stopped a replacement of another name
+
+**Found by.** A model tester of the core. The old one woke, caught up from the mirrors and wrote an entry, and the new one then refused everything with `catalog_forked`. A restart of the old one did the same.
+
+**Cause.** The fix above went by the name.
+
+**Fix** (`witness/succession`). One that learns of a new coordinator only from a mirror refuses with `coordinator_replaced`. One that starts asks the others which folder their embedded catalog is, and ends if one serves from another.
+If the replacement is out of reach just then, they still fork.
+
+**Test.** `test_RF05_*`.
+
+**Cost.** One that sleeps while another is added and their shared catalog is rolled back must be restarted. A start takes half a second more beside a paused coordinator.

@@ -1012,3 +1012,27 @@ def test_a_mirror_with_a_change_that_was_never_acknowledged_stops_a_rolled_back_
     change_node(cluster, "coordinator-0", flags=["--trust-catalog"])
     cluster.manage("up")
     assert count(cluster) == 1005
+
+
+def test_after_new_credentials_a_catalog_that_stopped_at_any_checkpoint_can_catch_up(up):
+    """The checkpoint is all that is left of the catalog, as if it had been lost, and its first catching up broken off."""
+    cluster = up("--workers 2 --coordinator-flag=--history-seconds=6")
+    cluster.load("t", ids(0, 1000))
+
+    def checkpoints():
+        cluster.sql("CREATE OR REPLACE VIEW v AS SELECT 1")
+        return {file.name for file in (cluster.dir / "catalog/checkpoints").iterdir() if file.name.isdigit()}
+
+    eventually(checkpoints)
+    cluster.manage("down")
+    cluster.run("credentials", "--dir", cluster.folder / "new")
+    (cluster.folder / "new/tokens").unlink()
+    shutil.copytree(cluster.folder / "new", cluster.dir / "credentials", dirs_exist_ok=True)
+    earlier = set(os.listdir(cluster.dir / "catalog/checkpoints"))
+    cluster.manage("up")
+    eventually(lambda: checkpoints() - earlier)
+    cluster.manage("down")
+    shutil.rmtree(cluster.dir / "catalog/entries")
+    for name in cluster.nodes:
+        cluster.start(name)
+    assert eventually(lambda: count_or_none(cluster), 20) == 1000

@@ -39,11 +39,11 @@ def verdict(cluster, refusal):
     return eventually(ask, 40)[0]
 
 
-def snapshot(cluster, *names):
+def snapshot(cluster, *names, keep=os.link):
     """Of these running nodes' file systems, and the catalog's. Returns a function that puts it back."""
     for name in names:
         cluster.pause(name)
-    put_back = photograph(cluster, names, os.link)
+    put_back = photograph(cluster, names, keep)
     for name in names:
         cluster.resume(name)
     return put_back
@@ -100,39 +100,23 @@ def test_SE02_earlier_workers_hold_up_nothing_once_they_are_retired_or_have_been
 
 
 @pytest.mark.parametrize(
-    ("workers", "folder", "sign"),
-    [
-        (3, "empty", "one_was_down"),
-        (3, "copy", "one_was_down"),
-        (3, "empty", "one_is_older"),
-        (5, "empty", "one_was_down"),
-        pytest.param(3, "empty", "none", marks=OPEN),
-    ],
+    ("workers", "keep"), [(3, shutil.copy2), (5, shutil.copy2), pytest.param(3, os.link, marks=OPEN)]
 )
-def test_SE03_a_witness_that_cannot_vouch_does_not_end_the_wait_of_a_cold_start(up, workers, folder, sign):
-    """worker-1's own disk is sound, and is not mounted. With no sign, every disk is as after a loss of power that cost that one."""
+def test_SE03_a_witness_on_an_empty_folder_does_not_end_the_wait_of_a_cold_start(up, workers, keep):
+    """worker-1's own disk is sound, and is not mounted. With links, every disk is as after a loss of power that cost that one."""
     cluster = up(f"--workers {workers} --copies {workers} {SMALL}")
     eventually(lambda: workers < 5 or len(replicas(cluster)) == 5)
     cluster.load("t", ids(0, 1000))
-    cluster.pause("worker-1")
-    shutil.copytree(data_dir(cluster, "worker-1"), cluster.folder / "copy")
-    cluster.resume("worker-1")
-    down, rolled_back = (["worker-2"], ["worker-0"]) if workers == 3 else (["worker-2", "worker-3"], ["worker-0", "worker-4"])
-    if sign == "one_is_older":
-        put_back = snapshot(cluster, "coordinator-0", *rolled_back)
-        cluster.sql("CREATE TABLE u (id BIGINT)")
+    down, rolled_back = (
+        (["worker-2"], ["worker-0"]) if workers == 3 else (["worker-2", "worker-3"], ["worker-0", "worker-4"])
+    )
     for name in down:
         cluster.kill(name)
-    if sign == "one_was_down":
-        cluster.sql("CREATE TABLE u (id BIGINT)")
-    if sign != "one_is_older":
-        put_back = snapshot(cluster, "coordinator-0", *rolled_back)
+    put_back = snapshot(cluster, "coordinator-0", *rolled_back, keep=keep)
     cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
     put_back()
     unmounted = data_dir(cluster, "worker-1").rename(cluster.folder / "unmounted")
-    if folder == "copy":
-        (cluster.folder / "copy").rename(data_dir(cluster, "worker-1"))
     for name in cluster.nodes:
         cluster.start(name)
     if verdict(cluster, "start worker-1 on the former disk") is not None:

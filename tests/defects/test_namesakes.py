@@ -12,7 +12,10 @@ from test_replacements import worker_flags
 @contextlib.contextmanager
 def namesake(cluster):
     """Yields its log."""
-    log, command = cluster.folder / "namesake.log", [BINARY, "worker", *worker_flags(cluster, "worker-0", cluster.folder / "new")]
+    log, command = (
+        cluster.folder / "namesake.log",
+        [BINARY, "worker", *worker_flags(cluster, "worker-0", cluster.folder / "new")],
+    )
     with log.open("w") as lines, subprocess.Popen(command, stderr=lines) as process:
         try:
             yield log

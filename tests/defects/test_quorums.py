@@ -190,3 +190,27 @@ def test_V07_a_variable_that_etcd_refuses_only_after_opening_its_folder_costs_no
     cluster.kill("catalog-1")
     assert eventually(lambda: count_or_none(cluster), 30) == 10
     assert log.exists()
+
+
+# It finds the damage in a member's folder that has the file `damaged`, but only after six seconds.
+SLOW_ETCD = """#!/bin/bash
+for word in "$@"; do
+  [ -e "$word/damaged" ] && { sleep 6 <&- 2>&-; echo "fatal: walpb: crc mismatch" >&2; exit 1; }
+done
+exec etcd "$@"
+"""
+
+
+def test_W46_damage_that_etcd_is_slow_to_find_does_not_block_a_cold_start(up, tmp_path):
+    """catalog-2 outlives the others, so no log is longer, and it wins a tie."""
+    cluster = up("--workers 1 --catalog etcd")
+    cluster.load("t", ids(0, 10))
+    for name in sorted(cluster.nodes, key=lambda name: (name.startswith("catalog"), name)):
+        cluster.kill(name)
+    (data_dir(cluster, "catalog-2") / "etcd/damaged").touch()
+    program = tmp_path / "slow-etcd"
+    program.write_text(SLOW_ETCD)
+    program.chmod(0o755)
+    cluster.variables["BALLPARK_ETCD_PROGRAM"] = str(program)
+    cluster.manage("up")
+    assert count(cluster) == 10

@@ -30,11 +30,11 @@ def count(cluster, url):
 
 
 @contextlib.contextmanager
-def replacement(cluster, *moved_flags):
-    """Yields the URL of a second coordinator-0, which is the only one that the workers join."""
+def replacement(cluster, *moved_flags, name="coordinator-0"):
+    """Yields the URL of a second coordinator, which is the only one that the workers join."""
     own = [word for word in command_of(cluster, "coordinator-0") if not word.startswith(("--data-", "--catalog-dir"))]
     folders = [f"--data-dir={cluster.folder}/new", f"--catalog-dir={cluster.folder}/new/catalog"]
-    commands = [with_moved(own, "--listen", "--clients") + folders]
+    commands = [with_moved(own, "--listen", "--clients") + folders + [f"--name={name}"]]
     for worker in ("worker-0", "worker-1"):
         commands.append(with_moved(command_of(cluster, worker), "--join", *moved_flags))
         cluster.kill(worker)
@@ -87,7 +87,9 @@ def test_FD11_a_count_that_waits_for_a_worker_ends_when_one_is_back(cluster):
     assert [*updates][-1]["rows"] == [[1]]
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down")
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down"
+)
 def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
     cluster.pause("coordinator-0")
     with replacement(cluster, "--listen") as url:
@@ -95,3 +97,19 @@ def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
         cluster.resume("coordinator-0")
         if cluster.sql("SHOW TABLES"):
             raise StillOpen
+
+
+@pytest.mark.parametrize("name", ["coordinator-new", "coordinator-0"])
+def test_RF05_the_old_one_does_not_stop_its_replacement_when_it_wakes_or_is_started_again(cluster, name):
+    cluster.pause("coordinator-0")
+    with replacement(cluster, name=name) as url:
+        cluster.sql("INSERT INTO t VALUES (1)", url=url)
+        cluster.resume("coordinator-0")
+        refusals = ["coordinator_replaced", "catalog_forked"]
+        eventually(lambda: any(code in str(count(cluster, cluster.urls[0])) for code in refusals), 20)
+        cluster.kill("coordinator-0")
+        with contextlib.suppress(AssertionError):
+            cluster.start("coordinator-0")
+        eventually(lambda: "\nerror: " in cluster.log("coordinator-0"), 20)
+        cluster.sql("INSERT INTO t VALUES (1)", url=url)
+        assert count(cluster, url) == 2

@@ -106,7 +106,11 @@ def test_a_coordinator_that_was_retired_while_paused_stops(up):
 
 def worker_flags(cluster, name, folder):
     flags = [f"--name={name}", "--host=extra", f"--data-dir={folder}", "--listen=127.0.0.1:0"]
-    return [*flags, f"--credentials={cluster.dir}/credentials", f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}"]
+    return [
+        *flags,
+        f"--credentials={cluster.dir}/credentials",
+        f"--join=127.0.0.1:{cluster.nodes['coordinator-0']['port']}",
+    ]
 
 
 def run_worker(cluster, name, folder):

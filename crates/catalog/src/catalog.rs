@@ -2,11 +2,13 @@
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use tokio::time::sleep;
+use ballpark_storage::Birth;
+use parking_lot::Mutex;
+use tokio::time::{sleep, sleep_until};
 
 use crate::follower::{Follower, aside};
 use crate::history::{History, Lasting, decode, encode, encode_checkpoint};
@@ -16,7 +18,8 @@ use crate::log::{Log, Tail};
 use crate::mirror::forked;
 use crate::signature::Place;
 use crate::{
-    Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Receipt, Signer, Snapshot, Standing, Swap, rules,
+    Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Neighbours, Receipt, Signer, Snapshot, Standing, Swap,
+    rules,
 };
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
@@ -27,6 +30,9 @@ const HURRY: (Duration, Duration) = (Duration::from_millis(700), Duration::from_
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(25);
+/// A coordinator that is farther from the log than a busy one would lose every race. After so many, it asks for a turn.
+const MOST_RACES_LOST: u32 = 8;
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
 
@@ -73,6 +79,9 @@ pub struct Catalog {
     turn: tokio::sync::Mutex<()>,
     /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
     mending: tokio::sync::Mutex<()>,
+    /// When the turn that another coordinator has asked for ends.
+    given_turn: Mutex<Option<Instant>>,
+    neighbours: OnceLock<Weak<dyn Neighbours>>,
 }
 
 impl Catalog {
@@ -120,8 +129,25 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        let (turn, mending) = Default::default();
-        Self { follower: Follower::new(log.clone()), log, signer: Signer::new(&[]), turn, mending }
+        let (turn, mending, given_turn, neighbours) = Default::default();
+        Self {
+            follower: Follower::new(log.clone()),
+            log,
+            signer: Signer::new(&[]),
+            turn,
+            mending,
+            given_turn,
+            neighbours,
+        }
+    }
+
+    pub fn set_neighbours(&self, neighbours: Weak<dyn Neighbours>) {
+        _ = self.neighbours.set(neighbours);
+    }
+
+    /// Holds back this coordinator's next commit for a while, so that another's can win.
+    pub fn give_turn(&self, lasts: Duration) {
+        *self.given_turn.lock() = Some(Instant::now() + lasts.min(LONGEST_TURN));
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
@@ -347,18 +373,20 @@ impl Catalog {
         must_be_confirmed: bool,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
-        if must_be_confirmed && self.log.spare_room_left().await < change.spare_room_to_leave() {
-            return Err(Error::transient(
-                "disk_full",
-                "the catalog's disk is full; free some space, or drop a table",
-            ));
+        if must_be_confirmed {
+            self.require_spare_room(change.spare_room_to_leave()).await?;
         }
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
         let mut turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
+        let mut races_lost = 0;
         loop {
+            let given_turn = self.given_turn.lock().take();
+            if let Some(ends) = given_turn.filter(|_| races_lost < MOST_RACES_LOST) {
+                sleep_until(ends.into()).await;
+            }
             if must_be_confirmed {
                 self.standing().until_confirmed().await?;
             }
@@ -373,7 +401,7 @@ impl Catalog {
             }
             rule(&history)?;
             rules::check(&history, &entry.change)?;
-            let version = history.latest().version + 1;
+            let (version, began) = (history.latest().version + 1, Instant::now());
             let signed = |record: &[u8]| self.signer.signed_record(Place::Entry(version), record);
             if let Some(pin) = history.latest().pin_before(&entry.change) {
                 let pin = history.next_entry(pin);
@@ -381,7 +409,31 @@ impl Catalog {
             } else if let Some(made) = self.contend(version, entry.nonce, &signed(&record)?).await? {
                 return Ok(made);
             }
+            races_lost += 1;
+            if races_lost >= MOST_RACES_LOST
+                && let Some(neighbours) = self.neighbours()
+            {
+                // The next offer is made on what was read before the others stopped, so it takes two.
+                neighbours.ask_for_turn(2 * began.elapsed());
+            }
         }
+    }
+
+    fn neighbours(&self) -> Option<Arc<dyn Neighbours>> {
+        self.neighbours.get()?.upgrade()
+    }
+
+    async fn require_spare_room(&self, share: f64) -> Result<()> {
+        let full = if self.log.spare_room_left().await < share {
+            "the catalog's disk is full"
+        } else if let Some(neighbours) = self.neighbours()
+            && !neighbours.have_spare_room(share).await
+        {
+            "the disk is full on too many of the workers that mirror the catalog"
+        } else {
+            return Ok(());
+        };
+        Err(Error::transient("disk_full", format!("{full}; free some space, or drop a table")))
     }
 
     /// Offers a record as `version` until some entry has that version, and returns what it made if it is ours. An
@@ -452,6 +504,15 @@ impl Catalog {
             history.checkpoint(version).map(|it| checkpoint_record(&signer, &it.0, &it.1)).transpose()
         };
         let Some((version, record)) = aside(encoded).await? else { return Ok(()) };
+        // A log that ends in a signed record takes no others. So one that was catching up, and stopped just after this
+        // checkpoint, could never go on if the next entry were from before the present key.
+        let next = self.log.read(version).await?;
+        if records_after(&next, version)
+            .next()
+            .is_some_and(|(place, it)| !self.signer.has_signed_record(place, it))
+        {
+            return Ok(());
+        }
         self.log.checkpoint(version, &record).await?;
         self.latest().await.map(drop)
     }
@@ -459,6 +520,11 @@ impl Catalog {
     /// Tells this cluster from all others, and from one founded again after its catalog was lost.
     pub fn cluster(&self) -> u128 {
         self.follower.known().lasting.cluster
+    }
+
+    /// Tells an embedded catalog's folder from any other.
+    pub async fn folder(&self) -> Option<Birth> {
+        self.log.folder().await
     }
 
     pub fn signer(&self) -> &Signer {

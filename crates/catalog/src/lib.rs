@@ -23,6 +23,7 @@ mod follower;
 mod history;
 mod log;
 mod mirror;
+mod neighbours;
 mod partition;
 mod people;
 mod placement;
@@ -51,11 +52,13 @@ pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
+pub use neighbours::Neighbours;
 pub use partition::SegmentList;
 pub use people::{Digest, People, PeopleChange, SignIn};
 pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };
+pub use rationing::ONLY_ADDS;
 pub use replicas::{Proposal, ReplicaSet, Replicas};
 pub use revision::{
     Correction, MOST_NAME_BYTES, Provenance, Publication, Revision, Swap, is_staged_by_a_load, is_staging,

@@ -156,6 +156,13 @@ impl Mirror {
         Ok(Some(place.insert(open).reach))
     }
 
+    /// The share that is left of the room that is set aside for freeing a full disk.
+    pub async fn spare_room_left(&self) -> Result<f64> {
+        let mut place = self.open.lock().await;
+        let open = self.opened(place.take()).await?;
+        Ok(place.insert(open).log.spare_room_left().await)
+    }
+
     /// Reads every record, and begins again if any has been damaged or lost since it was written.
     pub async fn scrub(&self) -> Result<()> {
         let Some(believed) = self.reach().await? else { return Ok(()) };

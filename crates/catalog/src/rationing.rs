@@ -4,7 +4,8 @@
 
 use crate::{AccessChange, Change, ProjectionChange};
 
-const ONLY_ADDS: f64 = 0.75;
+/// The share that a load leaves.
+pub const ONLY_ADDS: f64 = 0.75;
 const MAY_FREE_SOME: f64 = 0.5;
 const KEEPS_ROWS_SAFE: f64 = 0.25;
 const FREES_OR_KEEPS_GOING: f64 = 0.0;

@@ -107,7 +107,7 @@ impl Coordinator {
         let doubts = witness::Doubts::new(dir, settings.check()?, *trust_catalog, *new_cluster)?;
         let catalog = patiently(|| Catalog::open_in_doubt(backend, signer.clone())).await?;
         let peers = Peers::new(credentials);
-        Ok(Arc::new(Self {
+        let coordinator = Arc::new(Self {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
@@ -131,7 +131,9 @@ impl Coordinator {
             exact: exact::Lanes::new(dir, *exact_limits),
             history_log: History::new(dir),
             catalog,
-        }))
+        });
+        coordinator.catalog.set_neighbours(Arc::<Self>::downgrade(&coordinator));
+        Ok(coordinator)
     }
 
     /// Answers other nodes and does the background work, until `shutdown`.

@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::path::Path;
 
 use ballpark_error::{Error, Result};
 
@@ -16,6 +17,12 @@ pub const NO_ROOM: &str = "no_room";
 const MOST_RESERVE: u64 = 8 << 30;
 /// Writers that look at the same instant each overstep by this much at most, until they look again.
 const PIECE_BYTES: usize = 1 << 20;
+
+/// On the disk of this file or folder, with the reserve.
+pub fn free_bytes(path: &Path) -> io::Result<u64> {
+    let disk = nix::sys::statvfs::statvfs(path)?;
+    Ok(disk.blocks_available().saturating_mul(disk.fragment_size()))
+}
 
 /// The free bytes beyond the reserve, on the disk of this file or folder.
 pub(crate) fn room(file: &File) -> io::Result<u64> {

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use ballpark_error::{Error, Result};
 
@@ -81,4 +83,11 @@ pub(crate) fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => Ok(Some(other?)),
     }
+}
+
+/// A file's inode, and when it was made if the file system says. No copy has both.
+pub type Birth = (u64, Option<SystemTime>);
+
+pub fn birth(file: &File) -> Option<Birth> {
+    file.metadata().ok().map(|it| (it.ino(), it.created().ok()))
 }

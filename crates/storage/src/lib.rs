@@ -32,8 +32,10 @@ mod store;
 pub use build::{Layout, build_segments};
 pub use cache::Cache;
 pub use columns::Columns;
-pub use disk::NO_ROOM;
-pub use folder::{create_synced_folder, replace_file, replace_file_with, sync_folder, sync_name};
+pub use disk::{NO_ROOM, free_bytes};
+pub use folder::{
+    Birth, birth, create_synced_folder, replace_file, replace_file_with, sync_folder, sync_name,
+};
 pub use format::{PAGE_VALUES, stored_integers, tidy_dictionaries};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;

@@ -2,13 +2,15 @@
 //!
 //! Loads, logs and other programs may take a disk's last byte, and dropping a table then still takes a few entries in the
 //! catalog. So a file of filler holds some room, and gives up as much of it as one write needs. It means nothing, is never
-//! synced, and may be lost or shared by several processes.
+//! synced, and may be lost or shared by several processes. A disk can also run out of inodes, so a folder of empty files holds some of those.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
 const PAGE: u64 = 4096;
+/// A draft, and its lasting name, for which some file systems charge too.
+const INODES_FOR_A_WRITE: usize = 2;
 
 #[derive(Clone)]
 pub struct Spare(pub PathBuf);
@@ -36,6 +38,25 @@ impl Spare {
         resize().is_ok()
     }
 
+    /// Holds so many inodes, or as many as the disk has. Says whether that is all of them.
+    pub fn hold_inodes(&self, inodes: usize) -> bool {
+        let folder = self.inode_folder();
+        let hold = |n| File::create(folder.join(format!("spare-{n}"))).is_ok();
+        self.inodes() >= inodes || fs::create_dir_all(&folder).is_ok() && (0..inodes).all(hold)
+    }
+
+    pub fn inodes(&self) -> usize {
+        self.inode_files().count()
+    }
+
+    fn inode_folder(&self) -> PathBuf {
+        self.0.with_extension("inodes")
+    }
+
+    fn inode_files(&self) -> impl Iterator<Item = fs::DirEntry> {
+        fs::read_dir(self.inode_folder()).into_iter().flatten().flatten()
+    }
+
     /// Makes a write of about so many bytes, and repeats it with more room for as long as the disk is full.
     pub fn lend(&self, bytes: usize, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         loop {
@@ -48,10 +69,12 @@ impl Spare {
         }
     }
 
-    fn release(&self, bytes: u64) -> bool {
+    /// Gives up the room for one write of so many bytes, if it has that much.
+    pub fn release(&self, bytes: u64) -> bool {
         let release = || {
             let file = File::options().write(true).open(&self.0).ok()?;
             let left = file.metadata().ok()?.len().checked_sub(bytes.max(1).next_multiple_of(PAGE))?;
+            self.inode_files().take(INODES_FOR_A_WRITE).for_each(|it| _ = fs::remove_file(it.path()));
             file.set_len(left).ok()
         };
         release().is_some()

@@ -23,6 +23,7 @@ use crate::node::{FirstTokens, cores};
 const FILE: &str = "cluster.json";
 const SPARE_FILE: &str = "run/spare";
 const SPARE_BYTES: u64 = 64 << 10;
+const SPARE_INODES: usize = 2;
 const DATA: &str = "data";
 
 #[derive(Serialize, Deserialize)]
@@ -191,6 +192,7 @@ impl Manifest {
         let spare = Spare(self.dir.join(SPARE_FILE));
         spare.lend(text.len(), || replace_file(&self.dir, FILE, &text))?;
         spare.hold(SPARE_BYTES + text.len() as u64);
+        spare.hold_inodes(SPARE_INODES);
         Ok(())
     }
 

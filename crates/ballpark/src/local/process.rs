@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_cluster::{has_joined, has_marks};
 use ballpark_error::{Error, Result};
+use ballpark_storage::free_bytes;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::io::AsyncReadExt;
@@ -149,6 +150,9 @@ pub fn last_words(cluster: &Manifest, node: &Node) -> String {
     let log = String::from_utf8_lossy(&log);
     // A thread may log once more after the error that ends the process.
     let complaint = log.lines().rev().take(5).find(|line| line.starts_with("error"));
+    if complaint.is_none() && free_bytes(&path).is_ok_and(|free| free == 0) {
+        return format!("The disk of {} is full; free some space", path.display());
+    }
     format!("{} ends: {}", path.display(), complaint.or(log.lines().last()).unwrap_or_default())
 }
 

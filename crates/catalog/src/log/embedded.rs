@@ -1,7 +1,7 @@
 //! The log as a folder of files: nothing to install, and for one machine only.
 //!
 //! ```text
-//! entries/41  entries/42 ..   checkpoints/40   entries.spare  checkpoints.spare
+//! entries/41  entries/42 ..   checkpoints/40   entries.spare  checkpoints.spare  entries.inodes/  checkpoints.inodes/
 //! ```
 //!
 //! Several coordinators can share it, and there is no lock for a paused one to keep from the others. A record is
@@ -20,12 +20,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Spare, create_synced_folder, sync_folder};
+use ballpark_storage::{Birth, Spare, birth, create_synced_folder, sync_folder};
 
 use super::{Log, PAGE, Tail};
 
 /// The room for entries, and the step by which that for a checkpoint grows.
 const SPARE_BYTES: u64 = 1 << 20;
+const ENTRY_INODES: usize = 64;
+const CHECKPOINT_INODES: usize = 4;
 /// The spare room is looked at again when so much has been written, or any of it has been used.
 const RESTOCK_AFTER: u64 = SPARE_BYTES / 4;
 const LEAST_FILE_BYTES: u64 = 4096;
@@ -73,7 +75,9 @@ impl Embedded {
         }
         let whole_log = self.entries.bytes() + self.checkpoints.bytes() + RESTOCK_AFTER;
         if self.checkpoints.spare().hold(whole_log.next_multiple_of(SPARE_BYTES))
-            && self.entries.spare().hold(SPARE_BYTES)
+            & self.checkpoints.spare().hold_inodes(CHECKPOINT_INODES)
+            & self.entries.spare().hold(SPARE_BYTES)
+            & self.entries.spare().hold_inodes(ENTRY_INODES)
         {
             self.written.store(0, Relaxed);
         }
@@ -147,13 +151,19 @@ impl Log for Embedded {
         .await
     }
 
+    async fn folder(&self) -> Option<Birth> {
+        self.on_disk(|log| Ok(birth(&fs::File::open(&log.entries.0)?))).await.ok()?
+    }
+
     async fn spare_room_left(&self) -> f64 {
         if self.written.load(Relaxed) < RESTOCK_AFTER {
             return 1.0;
         }
         let look = |log: &Self| {
             log.restock();
-            Ok(fs::metadata(log.entries.spare().0)?.len() as f64 / SPARE_BYTES as f64)
+            let spare = log.entries.spare();
+            let bytes = fs::metadata(&spare.0)?.len() as f64 / SPARE_BYTES as f64;
+            Ok(bytes.min(spare.inodes() as f64 / ENTRY_INODES as f64))
         };
         self.on_disk(look).await.unwrap_or(1.0)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use ballpark_error::Result;
+use ballpark_storage::Birth;
 use serde::{Deserialize, Serialize};
 
 /// The most entries that one read returns.
@@ -29,6 +30,11 @@ pub trait Log: Send + Sync {
     /// The share that is left of the room that is set aside for freeing a full disk.
     async fn spare_room_left(&self) -> f64 {
         1.0
+    }
+
+    /// Tells its folder from any other, if it is one.
+    async fn folder(&self) -> Option<Birth> {
+        None
     }
 
     /// Whether enough of its members show signs of life within that time. If so, a slow read is worth waiting for.

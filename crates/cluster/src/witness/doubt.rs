@@ -28,9 +28,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::hearing::{Heard, Hearing};
+use super::hearing::Hearing;
 use super::marks::{ForgetMarks, Marks, NOTE_WITHIN};
-use super::waits::{at_a_cold_start, lacking, names_of, too_few_heard, without_workers};
+use super::waits::{at_a_cold_start, lacking, names_of, too_few_heard, without_their_disks, without_workers};
 use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
 use crate::coordinator::patiently;
@@ -136,6 +136,7 @@ impl Coordinator {
             self.ask_unheard().await?;
         }
         self.make_sure().await?;
+        self.require_no_other_catalog().await?;
         patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
         patiently(|| self.skip_lost_numbers()).await?;
         if self.doubts.is_trusted && !self.bears_out(&self.marks.get()) {
@@ -156,19 +157,6 @@ impl Coordinator {
     fn confirm(&self, lapse: u64) {
         self.catalog.standing().confirm(lapse);
         self.doubt_if_behind();
-    }
-
-    /// The others know one coordinator of each name, so they tell this one of no more changes. If it has a catalog of its
-    /// own, its next entry would also fork the log.
-    fn renounce_if_replaced(&self) {
-        if self.has_caught_up()
-            && let Some(address) = self.catalog.known().coordinators.get(&self.name)
-            && *address != self.address
-        {
-            let message =
-                format!("{} has been started again at {address}; use that one, and stop this one", self.name);
-            self.catalog.renounce(Error::transient("coordinator_replaced", message));
-        }
     }
 
     fn doubt_if_behind(&self) {
@@ -319,15 +307,10 @@ impl Coordinator {
                 Ok(Ok(snapshot)) if let Some(version) = self.missed() => {
                     lacking(version, &hearing, &snapshot)
                 }
-                Ok(Ok(ref snapshot)) if let Some(wait) = hearing.cold_wait(&snapshot) => {
-                    at_a_cold_start(wait)
-                }
-                Ok(Ok(snapshot)) => {
-                    match hearing.patience(&snapshot, self.may_have_lost_entries(&snapshot)) {
-                        Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
-                        _ => too_few_heard(&hearing.awaited(&snapshot)),
-                    }
-                }
+                Ok(Ok(snapshot)) => match self.reason_to_wait(&hearing, &snapshot, last_arrival.elapsed()) {
+                    Some(why) => why,
+                    None => return Ok(()),
+                },
                 Err(error) if error.code == "catalog_unavailable" => error,
                 Err(error) => return Err(error),
             };
@@ -338,6 +321,23 @@ impl Coordinator {
             }
             sleep(if last_said.is_some() { TRY_AGAIN_AFTER } else { ASK_EVERY }).await;
         }
+    }
+
+    fn reason_to_wait(
+        &self,
+        hearing: &Hearing,
+        snapshot: &Snapshot,
+        since_last_answer: Duration,
+    ) -> Option<Error> {
+        let has_lost_entries = self.may_have_lost_entries(snapshot);
+        if let Some(awaited) = hearing.awaited_at_a_cold_start(snapshot) {
+            return Some(at_a_cold_start(&awaited));
+        }
+        if has_lost_entries && let Some(awaited) = hearing.awaited_on_their_own_disks(snapshot) {
+            return Some(without_their_disks(&awaited));
+        }
+        let is_over = hearing.patience(snapshot, has_lost_entries).is_some_and(|it| since_last_answer >= it);
+        (!is_over).then(|| too_few_heard(&hearing.awaited(snapshot)))
     }
 
     /// It has had to catch up, or this coordinator's own folder has been put back from a copy.
@@ -477,6 +477,7 @@ impl Coordinator {
             if excerpt.end() > known && adding.is_none() {
                 adding = Some(self.doubts.adding.read().await);
             }
+            let before = self.catalog.known();
             match self.catalog.catch_up(&excerpt).await {
                 Ok(0) => {}
                 Ok(versions) => {
@@ -485,6 +486,7 @@ impl Coordinator {
                         versions,
                         "the catalog was rolled back, and catches up"
                     );
+                    self.renounce_if_succeeded(&before);
                     let shown = excerpt.end() + SKIPPED_AFTER_A_LOSS;
                     self.doubts.lost_number.fetch_max(shown, Relaxed);
                     self.doubt_if_behind();
@@ -503,8 +505,7 @@ impl Coordinator {
             if excerpt.end() <= self.catalog.known().version {
                 self.weigh_word_of(worker, marks).await?;
                 let disk = word.disk.clone();
-                let heard = Heard { word, mirror_end: excerpt.end(), acknowledged: marks.acknowledged };
-                self.doubts.hearing.lock().note(round, worker, heard);
+                self.doubts.hearing.lock().note(round, worker, word);
                 return Ok(disk);
             }
         }

@@ -11,13 +11,14 @@
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 //! So at a *cold start*, when no witness that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
 //!
-//! One that then comes on an empty or copied disk cannot tell what it had. It is done without only if all the others know of the
-//! same last change. If one does not, it was down or has been rolled back, and the missing disk may be the last to know more.
+//! One that comes on an empty disk cannot tell what it had, and is done without, or no disk could be replaced. But a log that
+//! has lost entries is not believed if most of the witnesses' disks are gone too.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use ballpark_catalog::{ReplicaSet, Snapshot, Worker};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::usual_witnesses;
@@ -35,29 +36,11 @@ pub(super) struct Word {
     pub has_served: bool,
 }
 
-#[derive(Clone)]
-pub(super) struct Heard {
-    pub word: Word,
-    pub mirror_end: u64,
-    /// By its marks.
-    pub acknowledged: u64,
-}
-
-/// Why a cold start has to wait.
-pub(super) enum ColdWait<'s> {
-    Unheard(Vec<&'s Worker>),
-    /// The first have come without their own disks, and the second lack changes that were acknowledged.
-    Disks {
-        missing: Vec<&'s Worker>,
-        behind: Vec<&'s Worker>,
-    },
-}
-
 #[derive(Clone, Default)]
 pub(super) struct Hearing {
     /// An answer to a question of an earlier round may be older than the lapse.
     pub round: u64,
-    words: HashMap<String, Heard>,
+    words: HashMap<String, Word>,
 }
 
 impl Hearing {
@@ -65,14 +48,14 @@ impl Hearing {
         *self = Self { round: self.round + 1, words: HashMap::new() };
     }
 
-    pub fn note(&mut self, round: u64, worker: &Worker, heard: Heard) {
+    pub fn note(&mut self, round: u64, worker: &Worker, word: Word) {
         if round == self.round {
-            self.words.insert(worker.name.clone(), heard);
+            self.words.insert(worker.name.clone(), word);
         }
     }
 
     pub fn word_of(&self, worker: &Worker) -> Option<&Word> {
-        self.words.get(&worker.name).map(|heard| &heard.word)
+        self.words.get(&worker.name)
     }
 
     pub fn len(&self) -> usize {
@@ -95,33 +78,24 @@ impl Hearing {
         }
     }
 
-    /// `None` unless this is a cold start, at which a disk that is out of reach may be the only one to know of a change.
-    pub fn cold_wait<'s>(&self, snapshot: &'s Snapshot) -> Option<ColdWait<'s>> {
-        let replicas = &snapshot.replicas;
-        let is_witness =
-            |it: &&Worker| !it.retiring && (replicas.spans_all_hosts() || replicas.has_member(&it.name));
-        let witnesses = snapshot.workers.values().filter(is_witness);
-        let heard = witnesses.clone().filter_map(|it| Some((it, self.words.get(&it.name)?)));
-        if heard.clone().any(|(it, its)| its.word.has_served && its.word.disk == it.disk) {
-            return None;
-        }
-        let unheard: Vec<_> = witnesses.clone().filter(|it| self.word_of(it).is_none()).collect();
-        if !unheard.is_empty() {
-            return Some(ColdWait::Unheard(unheard));
-        }
-        // A cluster that was copied whole has no other disks to wait for.
-        if heard.clone().all(|(_, its)| its.word.is_copy) {
-            return None;
-        }
-        let (usual, last) =
-            (usual_witnesses(snapshot), heard.clone().map(|(_, its)| its.acknowledged).max()?);
-        let is_behind = |(it, its): &(&Worker, &Heard)| {
-            usual.contains(it) && its.word.disk == it.disk && its.mirror_end.max(its.acknowledged) < last
-        };
-        let behind: Vec<_> = heard.filter(is_behind).map(|(it, _)| it).collect();
-        let is_missed = |it: &&Worker| !self.vouches(it, &usual) && behind.iter().any(|other| other != it);
-        let missing: Vec<_> = witnesses.filter(is_missed).collect();
-        (!missing.is_empty()).then_some(ColdWait::Disks { missing, behind })
+    /// At a cold start, the witnesses that have not answered. One of them may be the only one to know of a change.
+    pub fn awaited_at_a_cold_start<'s>(&self, snapshot: &'s Snapshot) -> Option<Vec<&'s Worker>> {
+        let has_served =
+            |it: &Worker| self.word_of(it).is_some_and(|word| word.has_served && word.disk == it.disk);
+        let unheard: Vec<_> = witnesses(snapshot).filter(|it| self.word_of(it).is_none()).collect();
+        (!unheard.is_empty() && !witnesses(snapshot).any(has_served)).then_some(unheard)
+    }
+
+    /// The witnesses that have come on new disks, if most hosts have answered and cannot vouch. Theirs may only be unmounted.
+    pub fn awaited_on_their_own_disks<'s>(&self, snapshot: &'s Snapshot) -> Option<Vec<&'s Worker>> {
+        let usual = usual_witnesses(snapshot);
+        let harmed = witnesses(snapshot).filter(|it| self.word_of(it).is_some() && !self.vouches(it, &usual));
+        let harmed_hosts = harmed.clone().unique_by(|it| &it.host).count();
+        let are_most =
+            harmed_hosts > 1 && 2 * harmed_hosts > witnesses(snapshot).unique_by(|it| &it.host).count();
+        let replaced: Vec<_> =
+            harmed.filter(|it| self.word_of(it).is_some_and(|word| word.disk != it.disk)).collect();
+        (are_most && !replaced.is_empty()).then_some(replaced)
     }
 
     fn vouches(&self, worker: &Worker, usual_witnesses: &[&Worker]) -> bool {
@@ -155,6 +129,14 @@ impl Hearing {
     }
 }
 
+fn witnesses(snapshot: &Snapshot) -> impl Iterator<Item = &Worker> + Clone {
+    let replicas = &snapshot.replicas;
+    snapshot
+        .workers
+        .values()
+        .filter(|it| !it.retiring && (replicas.spans_all_hosts() || replicas.has_member(&it.name)))
+}
+
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
@@ -175,9 +157,8 @@ mod tests {
         }
     }
 
-    fn heard(worker: &Worker, has_mirror: bool) -> Heard {
-        let word = Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true };
-        Heard { word, mirror_end: has_mirror.into(), acknowledged: 0 }
+    fn heard(worker: &Worker, has_mirror: bool) -> Word {
+        Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true }
     }
 
     fn propose(snapshot: &Snapshot, members: Range<u32>) -> Snapshot {

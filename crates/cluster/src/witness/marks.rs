@@ -12,14 +12,13 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ballpark_catalog::{Fingerprint, LAPSE, Snapshot, Worker};
-use ballpark_storage::replace_file_with;
+use ballpark_storage::{Birth, birth, replace_file_with};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -67,13 +66,6 @@ struct Held {
     marks: Marks,
     /// The folder has been put back from a copy, and no coordinator that serves has been heard from since.
     is_copy: bool,
-}
-
-/// A file's inode, and when it was made if the file system says. No copy has both.
-type Birth = (u64, Option<SystemTime>);
-
-fn birth(file: &File) -> Option<Birth> {
-    file.metadata().ok().map(|it| (it.ino(), it.created().ok()))
 }
 
 /// A file that is damaged says nothing.

@@ -149,7 +149,14 @@ impl Coordinator {
                 Some(_) => return Ok(()),
             };
             reach = match self.order(worker, self.catalog.excerpt(after).await?).await {
-                Ok(reach) => Some(reach),
+                Ok((reach, room)) => {
+                    self.witnesses.rooms.note(worker, room);
+                    Some(reach)
+                }
+                Err(error) if error.code == "disk_full" => {
+                    self.witnesses.rooms.note(worker, 0.0);
+                    return Err(error);
+                }
                 Err(error) => self.overrule(worker, error).await.map(|()| None)?,
             };
             let mut reaches = self.witnesses.reaches.lock();

@@ -34,6 +34,8 @@
 //! - `hearing`: when enough workers have answered for that, and `waits`: what it says until then.
 //! - `handover`: how earlier workers learn of those who join, and `recall`: how a reader learns that its catalog is outdated.
 //! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
+//! - `neighbours`: whether the mirrors have room for a change, and how coordinators give each other a turn.
+//! - `succession`: how a coordinator that has been replaced finds out.
 //! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
 mod announce;
@@ -42,9 +44,11 @@ mod handover;
 mod hearing;
 mod marks;
 mod mirroring;
+mod neighbours;
 mod quorum;
 mod recall;
 mod reconfigure;
+mod succession;
 mod waits;
 
 use std::collections::HashMap;
@@ -113,7 +117,8 @@ impl Request for ToWorker<ReadMirror> {
 
 impl Request for ToWorker<Excerpt> {
     const METHOD: &'static str = "keep_mirror";
-    type Reply = Reach;
+    /// With the share of its spare room that is left.
+    type Reply = (Reach, f64);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,7 +135,7 @@ fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    marks::routes(router, node)
+    marks::routes(neighbours::worker_routes(router, node), node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
             let (is_copy, has_served, marks) =
@@ -141,7 +146,10 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
             let excerpt = request.if_for(&node)?;
-            node.on_mirror(move |node| async move { node.mirror.keep(&excerpt).await }).await
+            node.on_mirror(move |node| async move {
+                Ok((node.mirror.keep(&excerpt).await?, node.mirror.spare_room_left().await?))
+            })
+            .await
         }))
         .call(with(node, |node, request: ToWorker<DiscardMirror>| async move {
             request.if_for(&node)?;
@@ -150,7 +158,8 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 }
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    doubt::routes(announce::routes(router, coordinator), coordinator)
+    let parts = [announce::routes, doubt::routes, neighbours::routes, succession::routes];
+    parts.into_iter().fold(router, |router, routes| routes(router, coordinator))
 }
 
 impl WorkerNode {
@@ -198,7 +207,9 @@ pub(crate) struct Witnesses {
     /// By the worker's name and start.
     reaches: Mutex<HashMap<(String, u64), Reach>>,
     outages: reconfigure::Outages,
+    bad_disks: reconfigure::Outages,
     laggards: mirroring::Laggards,
+    rooms: neighbours::SpareRooms,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
     /// The last version that has been sent to the witnesses, whether or not they took it.
@@ -361,6 +372,7 @@ impl Coordinator {
     /// that have been down for as long as `away_after`.
     pub(crate) async fn tend_mirrors(&self, away_after: Duration) -> Result<()> {
         let mirrored = self.mirror(self.catalog.oldest()..=self.catalog.known().version).await;
+        self.ask_for_spare_room().await;
         self.reconfigure_replicas(away_after).await.and(mirrored)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, ReplicaSet, Worker};
+use ballpark_catalog::{Change, ONLY_ADDS, ReplicaSet, Worker};
 use ballpark_error::{Error, Result};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
@@ -75,9 +75,20 @@ impl Coordinator {
             outages.note(member, true);
         }
         let is_up = |worker: &Worker| !is_silent(worker) && outages.length(worker).is_none();
-        let wanted = snapshot.wanted_replicas(|worker| {
-            is_up(worker) || is_member(worker) && outages.length(worker) < Some(away_after)
-        });
+        let checks: Vec<_> =
+            snapshot.workers.values().filter(|it| is_member(it)).map(|it| self.check_disk(it)).collect();
+        join_all(checks).await;
+        let is_fit = |worker: &Worker| {
+            (is_up(worker) || is_member(worker) && outages.length(worker) < Some(away_after))
+                && self.witnesses.bad_disks.length(worker) < Some(away_after)
+        };
+        // Members whose disks are full are replaced only if that is what it takes for loads to go on.
+        let has_room = |worker: &Worker| is_fit(worker) && self.witnesses.rooms.left(worker) >= ONLY_ADDS;
+        let takes_loads = |set: &ReplicaSet| super::quorum::targets(set, &snapshot, has_room).is_some();
+        let mut wanted = snapshot.wanted_replicas(is_fit);
+        if !takes_loads(&wanted) {
+            wanted = Some(snapshot.wanted_replicas(has_room)).filter(takes_loads).unwrap_or(wanted);
+        }
         // A leader that is cut off could not have its proposal adopted, and would only make quorums harder for the others.
         let has_quorum = super::quorum::targets(&snapshot.replicas.current, &snapshot, is_up).is_some();
         if has_quorum && wanted != *snapshot.replicas.newest() {
@@ -98,6 +109,13 @@ impl Coordinator {
             tracing::info!(replicas = ?proposal.set, "the catalog has a new replica set");
         }
         Ok(())
+    }
+
+    /// While nothing changes, no mirror is written, so a disk that has failed would go on counting.
+    async fn check_disk(&self, member: &Worker) {
+        if let Ok(health) = self.health_of(&member.name, &member.address).await {
+            self.witnesses.bad_disks.note(member, health.disk_fault.is_some());
+        }
     }
 
     async fn is_fit_to_witness(&self, worker: &Worker) -> bool {

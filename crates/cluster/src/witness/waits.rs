@@ -4,7 +4,7 @@ use ballpark_catalog::{Snapshot, Worker};
 use ballpark_error::Error;
 use itertools::Itertools;
 
-use super::hearing::{ColdWait, Hearing};
+use super::hearing::Hearing;
 
 const MOST_NAMED: usize = 10;
 
@@ -44,21 +44,19 @@ pub(super) fn too_few_heard(awaited: &[&Worker]) -> Error {
     Error::transient("catalog_unavailable", mismatch.unwrap_or_default() + &message)
 }
 
-pub(super) fn at_a_cold_start(wait: ColdWait) -> Error {
-    let message = match wait {
-        ColdWait::Unheard(unheard) => format!(
-            "{}. A quorum is not enough at a cold start: every witness that answers has been restarted, \
-             and could not tell if its disk had been rolled back",
-            too_few_heard(&unheard).message
-        ),
-        ColdWait::Disks { missing, behind } => {
-            let (missing, behind) = (names_of(&missing), names_of(&behind));
-            format!(
-                "this coordinator cannot tell that the catalog is current at this cold start, since {behind} missed some changes \
-                 and {missing} came on an empty or copied folder; start {missing} on the former disk, or if that is lost and \
-                 the catalog has not been rolled back, start a coordinator once with --trust-catalog"
-            )
-        }
-    };
+pub(super) fn at_a_cold_start(awaited: &[&Worker]) -> Error {
+    let error = too_few_heard(awaited);
+    let why =
+        "every witness that answers has been restarted, and could not tell if its disk had been rolled back";
+    Error { message: format!("{}. A quorum is not enough at a cold start: {why}", error.message), ..error }
+}
+
+pub(super) fn without_their_disks(awaited: &[&Worker]) -> Error {
+    let message = format!(
+        "this coordinator cannot tell that the catalog is current, since it and most of its witnesses are on empty or copied \
+         folders; start {} on the former disks, or if those are lost, give up what only they knew by starting a coordinator \
+         once with --trust-catalog",
+        names_of(awaited)
+    );
     Error::transient("catalog_unavailable", message)
 }

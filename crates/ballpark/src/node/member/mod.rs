@@ -18,6 +18,7 @@
 
 mod program;
 mod raft_log;
+mod room;
 mod standing;
 mod trial;
 
@@ -145,6 +146,7 @@ impl MemberCommand {
         let program = Program::find(&self.etcd_program)?;
         check_settings(self.etcd(&program, IMPOSSIBLE_FOLDER.as_ref(), me, listening, None)).await?;
 
+        room::make_room_to_start(&self.node.data_dir);
         let log =
             if self.trust_disk { log_end(&self.etcd_dir())? } else { self.usable_log(&program).await? };
         let standing = Arc::new(Mutex::new(Standing::Waiting(log)));
@@ -159,6 +161,9 @@ impl MemberCommand {
                 joining = self.wait_for_turn(&program, me, &standing, &peers) => joining?,
             }
         };
+        if let Err(error) = room::allocate_database(&self.etcd_dir()) {
+            tracing::warn!(%error, "no room is set aside for etcd's database");
+        }
         Err(cannot_run(&program.path, self.etcd(&program, &self.etcd_dir(), me, listening, joining).exec()))
     }
 
@@ -167,10 +172,20 @@ impl MemberCommand {
     }
 
     async fn usable_log(&self, program: &Program) -> Result<Option<LogEnd>> {
-        let dir = self.etcd_dir();
-        let is_usable =
-            log_end(&dir)?.is_some() && trial::can_start(program, &self.node.data_dir, &dir).await?;
+        let (dir, access) = (self.etcd_dir(), catalog_access(&self.node.credentials, Vec::new())?);
+        let is_usable = log_end(&dir)?.is_some()
+            && trial::can_start(program, &self.node.data_dir, &dir, || {
+                self.until_others_have_a_quorum(&access)
+            })
+            .await?;
         if is_usable { log_end(&dir) } else { Ok(None) }
+    }
+
+    async fn until_others_have_a_quorum(&self, access: &EtcdAccess) {
+        let answers = async |member: &Member| answers_with_quorum(access, &member.address()).await;
+        while !join_all(self.members.iter().map(answers)).await.contains(&true) {
+            sleep(PATIENCE).await;
+        }
     }
 
     /// Returns when etcd may start: with the members to join as a stranger, or else on what the disk holds.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::program::{Program, refusal, watched};
 
@@ -18,17 +18,29 @@ use super::program::{Program, refusal, watched};
 const HAS_STARTED: &str = "now serving";
 /// It ends with this before it reads them, on a file system that has no sockets. That says nothing against them.
 const HAS_NO_SOCKET: &str = "listen unix";
-/// One that is still running by then is given the benefit of the doubt.
-const FAILS_WITHIN: Duration = Duration::from_secs(5);
+/// By then it has refused any variable that it is going to.
+const LEAST_WAIT: Duration = Duration::from_secs(5);
+/// Enough to read the largest database from a slow disk. One that is still running is then given the benefit of the doubt.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// Sockets in the member's folder. etcd wants their names to have a port.
 const SOCKETS: [&str; 2] = ["trial:1", "trial:2"];
 
 /// Fails if the fault is not the disk's, but lies in a variable that etcd acts on only after it has opened its folder.
-pub async fn can_start(program: &Program, data_dir: &Path, etcd_dir: &Path) -> Result<bool> {
-    let Some(complaint) = failure(program, data_dir, etcd_dir, &[]).await? else { return Ok(true) };
+/// A slow trial is broken off once `until_needless` returns.
+pub async fn can_start(
+    program: &Program,
+    data_dir: &Path,
+    etcd_dir: &Path,
+    until_needless: impl AsyncFn(),
+) -> Result<bool> {
+    let Some(complaint) = failure(program, data_dir, etcd_dir, &[], &until_needless).await? else {
+        return Ok(true);
+    };
     let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
     let variables = Vec::from_iter(names.filter(|name| name.starts_with("ETCD_")));
-    if !variables.is_empty() && failure(program, data_dir, etcd_dir, &variables).await?.is_none() {
+    if !variables.is_empty()
+        && failure(program, data_dir, etcd_dir, &variables, &until_needless).await?.is_none()
+    {
         return Err(refusal(&format!("{complaint}; it starts without {}", variables.join(", "))));
     }
     tracing::warn!(complaint, "etcd cannot start on this disk, so it counts as an empty one");
@@ -41,6 +53,7 @@ async fn failure(
     data_dir: &Path,
     etcd_dir: &Path,
     unset: &[String],
+    until_needless: impl AsyncFn(),
 ) -> Result<Option<String>> {
     let [clients, peers] = SOCKETS;
     let mut etcd = watched(program.command());
@@ -68,7 +81,15 @@ async fn failure(
         }
         false
     };
-    let starts = timeout(FAILS_WITHIN, starts).await.unwrap_or(true);
+    let patience = async {
+        sleep(LEAST_WAIT).await;
+        tracing::info!("etcd is still reading this disk");
+        _ = timeout(LONGEST_WAIT, until_needless()).await;
+    };
+    let starts = tokio::select! {
+        starts = starts => starts,
+        () = patience => true,
+    };
     etcd.kill().await?;
     SOCKETS.iter().for_each(|socket| _ = fs::remove_file(data_dir.join(socket)));
     Ok((!starts).then(|| complaint.unwrap_or_default()))
@@ -92,7 +113,12 @@ mod tests {
                 format!("printf '#!/bin/sh\\necho fatal: {complaint} >&2\\n' > etcd && chmod +x etcd");
             let written = Command::new("sh").args(["-c", &write]).current_dir(dir.path()).status().await;
             assert!(written.unwrap().success());
-            assert_eq!(can_start(&etcd, dir.path(), &dir.path().join("member")).await.unwrap(), starts);
+            assert_eq!(
+                can_start(&etcd, dir.path(), &dir.path().join("member"), std::future::pending::<()>)
+                    .await
+                    .unwrap(),
+                starts
+            );
         }
     }
 }
