@@ -1,4 +1,4 @@
-# Subtotals in other words, and a mark for NULL in other digits (OF02 to OF04)
+# Subtotals in other words, and a mark for NULL in other digits (OF02 to OF04, OF17, OF18)
 
 **Found by.** A model tester of the operator's tools. OF02 came with the fix of FE05.
 
@@ -6,6 +6,8 @@
 |---|---|---|---|
 | OF02 | `4199,North,,12345.67` under the accounts that it sums loaded as data. | Two values of its own made a row a payment. | A payment also has a date. |
 | OF03 | So did `North,Sous-total,12345.67`. | The list lacked the word. | Any word counts whose rows add up (subtotals/worded.rs). Seven more are listed, for subtotals that are no sums. |
+| OF17 | A last row `2026,World,` with the sum of all loaded as data. | A row that began with a number was never one of totals. | A key that all rows share is passed over, and a row of several sums needs no name. |
+| OF18 | Payments were refused if their date came after the empty field. | Only the fields before it counted. | Texts count wherever they are. |
 | OF04 | `--null=-99.9` left `-99.90`. | Texts were compared. | Numbers are, and their digits too outside floats. |
 
 A word that only its sums mark must show 15 bits, and not 5.5, since every value of every field is a candidate.

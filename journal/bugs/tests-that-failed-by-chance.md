@@ -13,7 +13,7 @@ CI refused three submissions, each on another test. A review of the code named t
 | A query ended between two scrapes; a load committed between a poll and a pause; a sleep stood for etcd's write | No | The scrapes are in the other order; the files are counted while the coordinator stands still; the write is awaited |
 | Property tests had no seed | No | One in `make test`, fresh ones in `make fuzz` |
 
-Left as they are: the sleeps in D20 and P03, which run apart, and the two strict expected failures of `test_memory.py`.
+D20 and P03 wait for the coordinator's log and for the query's new start, where they slept. Left as they are: the two strict expected failures of `test_memory.py`.
 
 **Checked by** a model tester who wrote none of it. No test, limit or seed is dropped. The slow query can bring the outage before the others have had five lines, if it reaches 70% first.
 A fixed seed sees the same cases for ever.

@@ -745,12 +745,13 @@ def test_D20_a_join_that_was_given_up_does_not_take_a_worker_out_later(up):
     for name in cluster.nodes:
         cluster.kill(name)
 
+    waits = cluster.log("coordinator-1").count("not serving yet")
     for name in ("coordinator-1", *moving):
         cluster.start(name)
-    time.sleep(2)
+    eventually(lambda: cluster.log("coordinator-1").count("not serving yet") > waits)
     for name in moving:
         cluster.kill(name)
-    time.sleep(1)
+    cluster.http("GET", "/healthz", url=cluster.urls[1]).close()  # This comes after their hang-ups.
     described = json.loads((cluster.dir / "cluster.json").read_text())
     for node in described["nodes"]:
         node["port"] = 0 if node["name"] in moving else node["port"]

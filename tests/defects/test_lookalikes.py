@@ -3,6 +3,7 @@
 import json
 import random
 
+import pandas
 import pytest
 
 
@@ -11,15 +12,17 @@ def cluster(module_up):
     return module_up("--workers 1")
 
 
-def test_FE05_payments_that_settle_invoices_are_data(cluster, tmp_path):
+@pytest.mark.parametrize("order", ["01234", "03124"])
+def test_FE05_OF18_payments_that_settle_invoices_are_data(cluster, tmp_path, order):
     lines = ["id,day,kind,shipment,amount"]
     for n in range(1, 21):
         a, b = 317 + 13 * n, 542 + 29 * n
         lines += [f"{3 * n},2026-01-{n:02},invoice,A{n},{a}", f"{3 * n + 1},2026-01-{n:02},invoice,B{n},{b}"]
         lines += [f"{3 * n + 2},2026-02-{n:02},payment,,{a + b}"]
+    lines = [",".join(line.split(",")[int(at)] for at in order) for line in lines]
     (file := tmp_path / "ledger.csv").write_text("\n".join(lines) + "\n")
-    cluster.run("load", "ledger", file)
-    assert cluster.sql("SELECT COUNT(*) FROM ledger") == [[60]]
+    cluster.run("load", f"ledger{order}", file)
+    assert cluster.sql(f"SELECT COUNT(*) FROM ledger{order}") == [[60]]
 
 
 @pytest.mark.parametrize("word", ["Subtotal", "Total"])
@@ -121,3 +124,23 @@ def test_OF09_an_open_span_of_years_is_not_a_negative_number(cluster, tmp_path, 
 def test_a_trailing_minus_among_quantities_is_a_sign(cluster):
     cluster.run("load", "stock", "-", input="item,moved\nA,2019-\nB,5-\nC,40\n")
     assert cluster.sql("SELECT moved FROM stock ORDER BY item") == [[-2019], [-5], [40]]
+
+
+@pytest.mark.parametrize("orient", ["columns", "index"])
+def test_OF16_a_frame_as_one_object_is_not_one_row(cluster, orient):
+    text = pandas.DataFrame({"id": range(5), "name": "a"}).to_json(orient=orient)
+    assert "records" in cluster.run("load", f"by_{orient}", "-", input=text, check=False).stderr
+    cluster.run("load", f"by_{orient}", "-", "--format", "json", input=text)
+
+
+@pytest.mark.parametrize("count", [30, 70_000])
+@pytest.mark.parametrize("columns", ["year,name,amount", "orders,amount"])
+def test_OF17_a_last_row_of_sums_may_begin_with_a_number(cluster, tmp_path, columns, count):
+    dice, table = random.Random(1), f"{columns[:4]}{count}"
+    rows = [(f"N{i}", dice.randint(1, 90), dice.randrange(10_000, 900_000)) for i in range(count)]
+    rows.append(("World", sum(it[1] for it in rows), sum(it[2] for it in rows)))
+    lines = [f"2026,{name},{x / 100:.2f}" if "year" in columns else f"{n},{x / 100:.2f}" for name, n, x in rows]
+    (file := tmp_path / "a.csv").write_text("\n".join([columns, *lines, ""]))
+    assert "--totals" in cluster.run("load", table, file, check=False).stderr
+    cluster.run("load", table, file, "--totals", "skip")
+    assert cluster.sql(f"SELECT COUNT(*) FROM {table}") == [[count]]

@@ -7,6 +7,7 @@ from test_remnants import StillOpen
 UNMARKED = {
     "W14": ("carrier,x\nAlder,100\nBirch,150\n,250\nCedar,50\n", 150),
     "W15": ("app,x\nyard,1.10\ngate,1.20\n", "1.20"),
+    "W16": ("city,x\nKiel,1.234\nBonn,2.500\n", 2500),
     "FD04": ('i,x\n0,"C:\\\\dir, old"\n', "C:\\dir, old"),
 }
 
@@ -30,8 +31,9 @@ def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
     [
         ("FE07", "id,rate\n1,2.5\n2,2.10\n3,2.25\n4,3.2\n"),
         ("FE08", "city,brand,eur\nParis,Shell,1.79\nParis,Total,1.81\nLyon,Shell,1.75\nLyon,Total,1.77\n"),
+        ("LC02", "Our staff\n\nAda\nBo\n"),
     ],
-    ids=["FE07", "FE08"],
+    ids=["FE07", "FE08", "LC02"],
 )
 def test_data_that_looks_like_something_else_loads(cluster, bug, text):
     if not accepts(cluster, "load", bug.lower(), "-", input=text):

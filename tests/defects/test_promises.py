@@ -77,7 +77,7 @@ def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
     updates = cluster.updates(sql, max_step=0.1)
     next(update for update in updates if update["state"] == "waiting")
     cluster.sql("DROP PROJECTION by_guest")
-    time.sleep(1)
+    next(update for update in updates if update["state"] == "running")  # It has begun again.
     cluster.resume("worker-2")
     resume = next(update for update in updates if update["rows"])["resume"]
     updates.close()

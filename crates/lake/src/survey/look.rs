@@ -1,5 +1,7 @@
 //! What one file shows of its columns.
 
+use std::collections::HashSet;
+
 use ballpark_error::Result;
 use indexmap::{IndexMap, IndexSet};
 
@@ -139,6 +141,12 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 let Flattened { cells: columns, outermost: lengths, empty } =
                     objects.cells(&|name| reading.keeps_whole(name))?;
                 empty_objects.extend(empty);
+                if objects.first_row == 1
+                    && columns.values().all(|it| it.len() == 1)
+                    && reading.options.format.is_none()
+                {
+                    require_no_frame(columns.keys())?;
+                }
                 for ((name, cells), length) in columns.into_iter().zip(lengths) {
                     if cells.iter().any(Option::is_some) {
                         let longest = outermost.entry(name.clone()).or_default();
@@ -191,5 +199,19 @@ fn require_header(names: &[String], reading: &Reading) -> Result<()> {
         Some(value) => Err(bad_file(format!(
             "its first line has {value}, which looks like a value and not a name; give --header no or --header yes"
         ))),
+    }
+}
+
+/// Of the columns of a file's only object. By default pandas writes a whole frame as one, with a field for each row.
+fn require_no_frame<'a>(names: impl Iterator<Item = &'a String> + Clone) -> Result<()> {
+    let are_rows = |end: fn(&str) -> Option<&str>| {
+        let numbers: Option<HashSet<i64>> = names.clone().map(|name| end(name)?.parse().ok()).collect();
+        numbers.is_some_and(|it| it.len() > 1)
+    };
+    match are_rows(|it| Some(it.rsplit_once('.')?.1)) || are_rows(|it| Some(it.split_once('.')?.0)) {
+        true => Err(bad_file(
+            "it is one object with a field for each row; write it with orient=\"records\", or give --format json to load it as one row",
+        )),
+        false => Ok(()),
     }
 }

@@ -69,6 +69,18 @@ impl Others<'_> {
             .any(|it| !it.is_empty() && labels::names_group(group, it.as_bytes()))
     }
 
+    /// The amounts of a row that does not stand out, but for a key such as a year that these rows have too. There are none if
+    /// it begins with a date of its own, or has only one number and no name before it.
+    fn own_amounts(&self, cells: &[&str], mark: DecimalMark) -> Vec<(usize, f64)> {
+        let is_own =
+            |&field: &usize| self.at_hand.clone().any(|row| self.rows.cell(row, field) != cells[field]);
+        let own = amounts_in(cells, mark).filter(|it| is_own(&it.0)).collect_vec();
+        let may_be_totals =
+            |first: usize| !is_number_or_date(cells[first]) || own.len() > 1 && own[0].0 == first;
+        let first = (0..cells.len()).find(|field| !is_number_or_date(cells[*field]) || is_own(field));
+        if first.is_some_and(may_be_totals) { own } else { Vec::new() }
+    }
+
     fn ends(&self) -> impl Iterator<Item = usize> {
         self.at_hand.clone().take(1).chain(self.at_hand.clone().next_back())
     }
@@ -191,11 +203,12 @@ fn adds_up(cells: &[&str], others: &Others, may_lead: bool) -> bool {
     let (rows, are_all, label) = (others.rows, others.beyond.is_some(), label_in(cells));
     let lacks_key = cells[0].is_empty() && others.at_hand.clone().all(|row| !rows.cell(row, 0).is_empty());
     let stands_out = label.is_some() || lacks_key || are_all && means_all(cells[0]);
-    if others.at_hand.is_empty() || !stands_out && (!are_all || is_number_or_date(cells[0])) {
+    if others.at_hand.is_empty() || !stands_out && !are_all {
         return false;
     }
     MARKS.into_iter().any(|mark| {
-        let totals = amounts_in(cells, mark).collect_vec();
+        let totals =
+            if stands_out { amounts_in(cells, mark).collect_vec() } else { others.own_amounts(cells, mark) };
         if others.len() == 1 {
             let other = rows.cells(others.at_hand.start);
             let repeats = |&(field, total): &(usize, f64)| amount(other[field], mark) == Some(total);
@@ -269,15 +282,19 @@ fn dwarfs(cells: &[&str], others: &Others) -> bool {
                     && (it.size > 2.0 * it.sum.abs() || 2.0 * total.abs() > it.sum.abs())
             })
         };
-        let mut verdicts =
-            amounts_in(cells, mark).filter(|(_, total)| *total != 0.0).map(is_beyond).peekable();
+        let mut verdicts = others
+            .own_amounts(cells, mark)
+            .into_iter()
+            .filter(|(_, total)| *total != 0.0)
+            .map(is_beyond)
+            .peekable();
         if means_all(cells[0]) {
             verdicts.any(|it| it)
         } else {
             verdicts.peek().is_some() && verdicts.all(|it| it)
         }
     };
-    !is_number_or_date(cells[0]) && MARKS.into_iter().any(with_mark)
+    MARKS.into_iter().any(with_mark)
 }
 
 /// A sheet sums its amounts before it rounds them for display.

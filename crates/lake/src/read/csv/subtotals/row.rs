@@ -102,9 +102,9 @@ impl Row {
     }
 
     /// Whether it lacks the key, and is no event. A payment that settles the invoices above is one: it has a date, and more than
-    /// a label of its own before the key. Numbers count as one, since they may be sums.
+    /// a label of its own. The numbers before the key count as one, since they may be sums.
     pub fn may_sum_over(&self, key: usize, texts: Fields) -> bool {
-        let changed = self.changed & ((1 << key) - 1);
+        let changed = self.changed & (((1 << key) - 1) | texts);
         self.lacks(key)
             && (self.has_label || (changed & texts).count_ones() + u32::from(changed & !texts != 0) < 2)
     }

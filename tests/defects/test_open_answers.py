@@ -1,0 +1,52 @@
+"""Open bugs of answers, most of which no rule can tell from sound use. docs/known-issues.md describes them."""
+
+import pytest
+import sqlalchemy
+from sources import accepts, answer, value
+from test_remnants import StillOpen
+from test_result_types import address
+
+pytestmark = pytest.mark.xfail(strict=True, raises=StillOpen)
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 1")
+    cluster.load("t", "SELECT 7 AS n")
+    return cluster
+
+
+def expect(is_right):
+    if not is_right:
+        raise StillOpen
+
+
+def test_W18_times_that_were_stored_as_texts_compare_as_times(cluster):
+    cluster.load("shops", "SELECT '12:30:00' AS opens")
+    expect(value(cluster, "SELECT COUNT(*) FROM shops WHERE opens <= '12:30'") == 1)
+
+
+def test_FA17_a_table_with_no_record_of_its_currency_takes_no_second(cluster):
+    """A copy has no findings, just as an earlier release's table has none."""
+    cluster.run("load", "first", "-", input="id,price\n1,$1.50\n")
+    cluster.sql("CREATE TABLE prices AS SELECT * FROM first")
+    expect(not accepts(cluster, "load", "prices", "-", input="id,price\n2,€2.50\n"))
+
+
+def test_W23_sqlalchemy_divides_integers_without_a_fraction(cluster):
+    url = address(cluster).replace("postgres", "postgresql+psycopg")
+    query = sqlalchemy.select(sqlalchemy.table("t", sqlalchemy.column("n", sqlalchemy.Integer)).c.n // 2)
+    with sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool).connect() as connection:
+        expect(connection.scalar(query) == 3)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT ON (n) n FROM t",
+        "SELECT m FROM t, LATERAL (SELECT n AS m) u",
+        "SELECT n FROM t EXCEPT ALL SELECT 1",
+    ],
+)
+def test_W73_sound_sql_is_answered(cluster, sql):
+    expect(answer(cluster, sql) == [[7]])
