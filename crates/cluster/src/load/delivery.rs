@@ -31,7 +31,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::build::Built;
-use super::spool::SpooledRows;
+use super::spool::{SPOOL_LOST, SpooledRows};
 use super::{Build, Identity, Loaded, Source};
 use crate::Located;
 use crate::copies::{Fleet, Keep, Remove, home_partition};
@@ -503,7 +503,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     /// A compaction does not go on asking for a segment that nobody can send. Those who must have it would wait behind that.
     fn gives_up_at(&self, error: &Error) -> bool {
-        error.code == NO_ROOM || self.is_optional && error.code == "no_copy"
+        [NO_ROOM, SPOOL_LOST].contains(&error.code.as_str()) || self.is_optional && error.code == "no_copy"
     }
 
     /// Repeats a step for as long as waiting may help.

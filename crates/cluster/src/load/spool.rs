@@ -276,6 +276,9 @@ fn builds_worth(pieces: impl Iterator<Item = (u64, u64)>) -> f64 {
     (rows as f64 / BUILD_ROWS as f64).max(bytes as f64 / BUILD_BYTES as f64)
 }
 
+/// The code of the error for a spool whose node has restarted, or whose lease has lapsed. Only spooling its rows again mends that.
+pub(super) const SPOOL_LOST: &str = "spool_lost";
+
 #[derive(Clone, Serialize, Deserialize)]
 struct ReadSpool {
     spool: u128,
@@ -315,7 +318,8 @@ pub(super) fn routes(router: Router, spools: &Arc<Spools>, disk: &Arc<Disk>) -> 
     router.call(with(&Arc::new((spools.clone(), disk.clone())), |both, request: ReadSpool| async move {
         let (spools, disk) = &*both;
         let spool = spools.0.lock().get(&request.spool).cloned();
-        let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
+        let spool = spool
+            .ok_or_else(|| Error::transient(SPOOL_LOST, "a node no longer has the rows that it had read"))?;
         disk.unless_reads_stick(blocking(move || spool.read(request))).await
     }))
 }
