@@ -21,6 +21,7 @@ Runs to exact [are in the background again](k03-runs-to-exact-went-first.md) too
 [cheaper ones were sought](../the-first-line.md) in vain. The late gaps on separate machines came mostly just after a restart, and were not repeated there.
 
 Priority is all that is lacking. Beside 32 spinning programs on two cores, 171 to 197 of 200 first lines were late in each of three bursts. With those programs at nice 10, or at 19, none was in six.
+So the coordinator's systemd unit has `Nice=-10` and ten times the usual `CPUWeight`. The unit was not run with them.
 
 **Test.** `test_K05_*` in `tests/defects/test_overload.py`. The one with other programs is expected to fail.
 
