@@ -102,7 +102,6 @@ The memory was in use, by batches on their way between operators. On a node of u
 
 ## Not covered
 
-- A page of 256 texts is decoded whole, and an online scan does not shorten its frames for long texts that differ. So a
-  worker needs several times the memory of 64,000 of a table's rows, much as it did to load them.
+- A scan [goes by a segment's average row](bugs/a-scan-of-very-long-texts.md), so a page of far longer texts is decoded whole.
 - Growing a hash table is still one step, whose time follows the number of groups.
 - The look needs Linux's `/proc`. Elsewhere only the budgets and the limit on text apply.

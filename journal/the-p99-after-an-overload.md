@@ -32,4 +32,7 @@ Between that and 9 a second, the queue would have to step aside much sooner, and
 
 At `ddb7486`, on seed 20707 and a quiet host, the capacity was 7.1, and it recovered. But **it failed**, since one window of six had 4.7 answers a second, or 66%. The cause of that was not sought, and only the scenario shows it.
 
+**Overload alone does not make cancels late.** 708 queries came in 45 s to four workers on four cores, where one took 2.4 s alone. Each of 335 cancels ended its stream within 0.03 s.
+The late ones of the scenario `embedded` came while other scenarios had the load average over 100, and that scenario was not run again.
+
 **Test.** `test_a_slow_cluster_answers_at_once_15_s_after_an_overload` in `tests/defects/test_overload.py` is expected to fail.

@@ -9,7 +9,7 @@
 **Fix.** Pairs are counted as they are listed.
 
 - On the exact-only path, a join that lists over 32 for each row that it takes, and 8 million besides, ends the attempt (`exact/physical/pairs.rs`). The next begins with a full semi-join
-  reduction (`sql/reduction.rs`), after which no order of the joins lists a pair in vain. It follows inner, semi, anti and mark joins, and tests of a left join's right side.
+  reduction (`sql/reduction.rs`), after which no order of the joins lists a pair in vain. It follows inner, semi, anti and mark joins, and tests of a left join's right side. Up to two comparisons between two tables count too, by [a sort](an-exists-tried-every-pair.md).
 - A query with estimates goes there once a step has dropped 16 million rows more than is allowed for those that it kept and that were read (`execute/waste.rs`).
 - A reduction may compute a key for a row that the query drops first. If that fails, the next attempt uses only plain keys. If it lacks memory or disk, the joins run as they are.
 
@@ -22,4 +22,4 @@ joins of all kinds equalled DuckDB. Five such queries took 0.1 to 2.5 s, and 0.8
 **Cost.** Such a query loses its estimates, and reads each table once for each other one. A query of several joins whose pairs are all wanted pays that too, without estimates. With them it
 is left alone, unless the pairs are those of a join's right side. The rules that guess an order stay, since they keep estimates where they guess right.
 
-**What is left.** Pairs that only an inequality, or a key made from two tables, drops. With estimates, also those inside a grouped subquery that a join around it drops.
+**What is left.** Pairs that only their own join's inequality drops, or a key made from two tables. To find those of `a.x + b.y = c.z` is the 3SUM problem, for which no way much quicker than trying them is known. With estimates, also those inside a grouped subquery that a join around it drops.

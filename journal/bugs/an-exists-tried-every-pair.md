@@ -10,8 +10,11 @@ That the two had one is inferred.
 **Fix.** On the exact-only path, a subquery under one comparison becomes each key's least or greatest value (`sql/duplicates.rs`). With estimates, a row stops at its first partner
 that passes, under any condition (`Repeats::search` in `execute/join.rs`).
 
-**Test.** `test_an_exists_with_a_comparison_*` in `tests/defects/test_hot_keys.py`, with 200,000 rows of one key.
+Under two comparisons, or one that computes, the pairs that are tried are counted. After 16 million for one frame a query gives up its estimates. After 134 million on a node, and 128 for each of its rows,
+the next attempt sorts both sides together, and keeps a running extreme (`sql/sweep.rs`).
 
-**Cost.** One more grouping on the exact-only path, even where no key repeats.
+**Test.** `test_W43_*` and `test_an_exists_with_a_comparison_*` in `tests/defects/test_hot_keys.py`, with 200,000 rows of one key.
 
-**What is left.** With estimates, a row that no partner passes still tries them all. Without, every pair is tried under two comparisons, or one that computes on the subquery's side.
+**Cost.** One more grouping on the exact-only path, even where no key repeats. A query that comes to sort has lost a second or two, and its estimates.
+
+**What is left.** Every pair may be tried under three comparisons, two of `<>`, an `OR`, or a value that is computed from both rows.

@@ -12,7 +12,7 @@ they used 0.24 to 0.36 from 2 s to 3 s. Single seconds ranged from 0.10 to 0.51 
 **Fix.** Memory is given back only while a node is at work anyway, or after 12 s idle. `after_cancels` and `after_cancels_fixed` watch each of seven workers from 2 s to 10 s after, with two cut off.
 Both passed at `437cddb`, in four bursts each.
 
-**Not shown.** 1,000 workers were not run again, for want of memory. For the same reason no test can show it: at every size that a test can afford, it passes.
+**Not shown.** 1,000 workers were started once more, on four cores of a host whose load average was over 100. They took a load, but the first queries met a minute of silence, so no cancel was measured. No test can show it: at every size that a test can afford, it passes.
 
 **Test.** Those scenarios, and `test_K04_*` in `tests/defects/test_overload.py`, which has a merge tree of 48 workers.
 

@@ -25,3 +25,7 @@ Another twice began 20 queries of four shapes on three such workers, and killed 
 
 A third began 20 such queries twice more, on three cores, with 30 s of kills and pauses. All 40 were exact, and the last ended 64 s and 59 s after the last fault. One after another, with no fault, they would have taken
 some 100 s and 70 s. So they wait for cores, and not because of the faults. There is no test of that, since there is nothing in it to fail.
+
+A model that set out to mend the rest sent 60 queries of nine shapes at once to two workers of 512 MiB and a coordinator of 384, on two cores. All were exact within 48 s. So was one that took over three quarters
+of what fits alone, beside three kinds of steady load. The two bounds were left. To lend a query the memory that small neighbours hold would use up the room for a table to double, and so pass the node's limit.
+To wait for them would never refuse a greedy query beside a long one. Fewer queries come near either bound, since [windows and percentiles spill](a-total-over-a-window-did-not-spill.md).

@@ -22,6 +22,8 @@ DROPPED = {
     "not_in": "a JOIN {b} ON a.k = b.k WHERE b.id + 1 NOT IN (SELECT odd FROM c)",
     "in_or": "a JOIN {b} ON a.k = b.k WHERE b.id IN (SELECT odd FROM c WHERE id > 9) OR b.id = 5",
     "nested_join": "a LEFT JOIN ({b} JOIN c ON b.k = c.k AND b.id <> c.odd) ON a.j = b.k",
+    "inequality": "a JOIN {b} ON a.k = b.k JOIN c ON c.id = b.id // 2 AND c.odd <= b.k",
+    "no_key": "a JOIN {b} ON a.k = b.k JOIN (SELECT * FROM c WHERE id < 30) c ON c.odd < b.k",
     "limit": "a JOIN {b} ON a.k = b.k LEFT JOIN (SELECT k FROM c ORDER BY id LIMIT 99999) c ON c.k = b.k WHERE c.k IS NULL",
 }
 
@@ -70,12 +72,28 @@ def test_an_exists_with_a_comparison_does_not_try_every_pair(cluster, test, coun
     assert cluster.sql(f"SELECT COUNT(*) FROM b WHERE {test}", without=without, seconds=60) == [[count]]
 
 
+@PATHS
+@pytest.mark.parametrize(
+    "test, count",
+    [
+        ("EXISTS ({} u.id > b.id AND u.id < b.id + 2)", 0),
+        ("NOT EXISTS ({} u.id BETWEEN b.id + 1 AND b.id + 2)", 200_001),
+        ("EXISTS ({} u.id <= b.id - 399990 AND nullif(u.j, -1) <> b.id - 399990) OR id = 1", 4),
+        ("EXISTS ({} sqrt(u.id) > b.id + 630)", 2),
+    ],
+    ids=["band", "next", "two_columns", "computed"],
+)
+def test_W43_an_exists_that_few_pairs_pass_does_not_try_them_all(cluster, test, count, without):
+    test = test.format("SELECT 1 FROM b u WHERE u.k = b.k AND")
+    assert cluster.sql(f"SELECT COUNT(*) FROM b WHERE {test}", without=without, seconds=60) == [[count]]
+
+
 @pytest.mark.xfail(raises=AssertionError)
 @pytest.mark.parametrize(
     "rows",
     [
         "a JOIN b ON a.k = b.k JOIN c ON c.odd = -a.id - b.id",
-        "b a WHERE EXISTS (SELECT 1 FROM b u WHERE u.k = a.k AND u.id > a.id AND u.id < a.id + 2)",
+        "b a WHERE EXISTS (SELECT 1 FROM b u WHERE u.k = a.k AND u.id * a.id < 0)",
     ],
     ids=["W41", "W43"],
 )

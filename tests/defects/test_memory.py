@@ -258,7 +258,6 @@ def test_a_count_of_distinct_values_spills_under_a_rollup(start):  # noqa: F811
     cluster.check(f"SELECT k, GROUPING(k), COUNT(DISTINCT s), COUNT(*), MAX(x) FROM {rows} GROUP BY ROLLUP (k)", seconds=300)
 
 
-@pytest.mark.xfail(strict=False, reason="a window holds its whole partition")
 def test_an_aggregate_over_whole_partitions_spills(start):  # noqa: F811
     cluster = start("--workers 1 --layout fixed --worker-flag=--memory=512 --coordinator-flag=--memory=512")
     cluster.load("t", "SELECT i AS id, nullif(i % 2, 0) AS k FROM range(600000) r(i)", "--shard-key id")

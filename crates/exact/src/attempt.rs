@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
-use ballpark_sql::{Moved, fully_reduced, may_drop_pairs};
+use ballpark_sql::{Moved, fully_reduced, may_be_swept, may_drop_pairs, swept};
 use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -61,7 +61,7 @@ pub struct Attempt<'a> {
 pub enum Joins {
     /// It ends if one lists very many.
     Watched,
-    /// It first drops every row that any of them would.
+    /// It first drops every row that any of them would, and sorts where an EXISTS would try every pair.
     Reduced(Moved),
     AsTheyAre,
 }
@@ -136,11 +136,14 @@ impl Attempt<'_> {
         let share = fractions.largest_input() / network.workers.max(1) as u64;
         let joins = self.joins;
         let work = async move {
-            let logical = match joins {
-                Joins::Reduced(moved) => fully_reduced(plan.logical.clone(), moved).map_err(Error::bug)?,
-                Joins::Watched | Joins::AsTheyAre => plan.logical.clone(),
-            };
-            let is_watched = joins == Joins::Watched && may_drop_pairs(&logical);
+            let mut logical = plan.logical.clone();
+            if let Joins::Reduced(moved) = joins {
+                if may_drop_pairs(&logical) {
+                    logical = fully_reduced(logical, moved).map_err(Error::bug)?;
+                }
+                logical = swept(logical, moved).map_err(Error::bug)?;
+            }
+            let is_watched = joins == Joins::Watched && (may_drop_pairs(&logical) || may_be_swept(&logical));
             let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
             let planner = setting.into_planner(known, pieces, spare_pairs);
             let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };

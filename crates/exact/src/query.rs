@@ -42,6 +42,8 @@ const SETBACKS_BEFORE_FEWER: u32 = 3;
 /// The code of the error for rows that are too wide for a node, among other things.
 const TOO_LARGE: &str = "too_large";
 
+const DISK_FULL: &str = "disk_full";
+
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A cache may have a segment that no holder keeps. But an attempt takes a turn, and is slow to find that none has.
 const TRY_CACHES_EVERY: Duration = Duration::from_secs(300);
@@ -300,13 +302,17 @@ impl Query<'_> {
         lost
     }
 
-    /// The memory of each member, if the error may be for want of it.
+    /// The memory or the disk of each member, if the error may be for want of it.
     async fn capacities(&self, members: &[String], error: &Error) -> Vec<(String, usize)> {
-        let is_short = [OUT_OF_MEMORY, LIKELY_GREEDY, NODE_IS_FULL, TOO_LARGE].contains(&error.code.as_str());
-        let ask = async |member: &String| {
-            Some((member.clone(), self.shared.peers.call(member, &Capacity).await.ok()?))
+        let lacking = match error.code.as_str() {
+            OUT_OF_MEMORY | LIKELY_GREEDY | NODE_IS_FULL | TOO_LARGE => Capacity::Memory,
+            TOO_LARGE_TO_SPILL | DISK_FULL => Capacity::Disk,
+            _ => return Vec::new(),
         };
-        let asked: Vec<_> = members.iter().filter(|_| is_short).map(ask).collect();
+        let ask = async |member: &String| {
+            Some((member.clone(), self.shared.peers.call(member, &lacking).await.ok()?))
+        };
+        let asked: Vec<_> = members.iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
 }
@@ -371,6 +377,7 @@ struct Tactics {
     manner: Manner,
     joins: Joins,
     setbacks: u32,
+    full_disks: u32,
     crowding: Crowding,
 }
 
@@ -383,6 +390,7 @@ impl Tactics {
             manner: Manner::Quick,
             joins: Joins::Watched,
             setbacks: 0,
+            full_disks: 0,
             crowding: Crowding::default(),
         }
     }
@@ -393,7 +401,12 @@ impl Tactics {
             return Ok(());
         }
         let Err(error) = self.crowding.bear(error) else { return Ok(()) };
-        let error = if error.code == "disk_full" { too_large_to_spill() } else { error };
+        // An attempt is ended before it fills a disk. So something else did, and perhaps only for a moment.
+        self.full_disks += u32::from(error.code == DISK_FULL);
+        if error.code == DISK_FULL && !self.full_disks.is_multiple_of(SETBACKS_BEFORE_FEWER) {
+            return Ok(());
+        }
+        let error = if error.code == DISK_FULL { too_large_to_spill() } else { error };
         match error.kind {
             Kind::Transient if error.code == BUSY => {}
             // With no members, it is the coordinator's own disk that fails.
@@ -504,6 +517,15 @@ mod tests {
         }
         assert_eq!(tactics.members, 16);
         assert!(tactics.learn(ballpark_memory::shortage(), 16, &[]).is_err());
+    }
+
+    #[test]
+    fn a_disk_that_is_full_for_a_moment_costs_no_member_but_one_that_stays_so_ends_the_query() {
+        let (mut tactics, full) = (tactics(), Error::transient(DISK_FULL, ""));
+        tactics.learn(full.clone(), 16, &[]).unwrap();
+        assert_eq!(tactics.members, 16);
+        let last = (0..10).find_map(|_| tactics.learn(full.clone(), tactics.members, &[]).err());
+        assert_eq!(last, Some(too_large_to_spill()));
     }
 
     #[test]

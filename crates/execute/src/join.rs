@@ -13,6 +13,7 @@ use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
 use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};
 use crate::numbers::Numbers;
 use crate::steps::Sink;
+use crate::waste::note_tries;
 
 /// Indexing tens of millions of rows takes seconds, and a cancel must not wait for that.
 const ROWS_BETWEEN_STOPS: usize = 256 << 10;
@@ -201,7 +202,10 @@ impl Index {
             matched.append_n(left.rows(), false);
         }
         if let (false, Some(condition), Some(repeats)) = (yields_pairs, &join.condition, &self.repeats) {
+            let mut tried = 0;
             repeats.search(&ids, from_row, &mut matched, &mut |pairs| {
+                tried += pairs.left.len();
+                note_tries(join, tried)?;
                 sink(Frame::EMPTY).and_then(|()| self.satisfying(condition, left, pairs))
             })?;
         } else if yields_pairs || join.condition.is_some() {

@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Polynomial};
 use ballpark_sql::Scalar;
-use ballpark_storage::{PAGE_VALUES, Rows};
+use ballpark_storage::{PAGE_VALUES, Rows, SegmentInfo};
 
 use crate::Counts;
 use crate::dictionary::key_integers;
@@ -25,6 +25,8 @@ use crate::texts::{self, Texts};
 /// them, then leave most of a core's own cache to the groups.
 const PASSING_ROWS: usize = 4 << 10;
 const MOST_SCANNED_ROWS: usize = 32 << 10;
+/// Long texts make them fewer.
+const MOST_SCANNED_BYTES: usize = 8 << 20;
 
 pub struct Scan<'a> {
     /// Of the table's columns.
@@ -75,24 +77,24 @@ impl Scan<'_> {
             }
             sink(frame)
         };
-        let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
+        let (mut rows, mut some, mut waiting, mut bytes) = (Rows::new(), Vec::new(), 0, 0);
         for (segment, ranges) in &batch.rows {
+            let row_bytes = self.row_bytes(segment.info());
             for (range, draw) in ranges {
                 let mut start = range.start;
                 while start < range.end {
                     // A cut inside a page would have it unpacked twice.
-                    let end =
-                        range
-                            .end
-                            .min((start as usize + at_a_time.get() - waiting).next_multiple_of(PAGE_VALUES)
-                                as u32);
+                    let end = (start as usize + at_a_time.get() - waiting).next_multiple_of(PAGE_VALUES);
+                    let fitting = (MOST_SCANNED_BYTES - bytes).div_ceil(row_bytes);
+                    let end = range.end.min(end.min(start as usize + fitting) as u32);
                     some.push((start..end, *draw));
-                    waiting += (end - std::mem::replace(&mut start, end)) as usize;
-                    if waiting >= at_a_time.get() {
+                    let taken = (end - std::mem::replace(&mut start, end)) as usize;
+                    (waiting, bytes) = (waiting + taken, bytes + taken * row_bytes);
+                    if waiting >= at_a_time.get() || bytes >= MOST_SCANNED_BYTES {
                         rows.push_labelled(segment, &some);
                         some.clear();
                         flush(std::mem::take(&mut rows))?;
-                        waiting = 0;
+                        (waiting, bytes) = (0, 0);
                     }
                 }
             }
@@ -101,6 +103,19 @@ impl Scan<'_> {
         }
         flush(rows)?;
         Ok(counts)
+    }
+
+    /// What it may decode of an average row. One, if that is too little to matter.
+    fn row_bytes(&self, segment: &SegmentInfo) -> usize {
+        if segment.bytes <= segment.rows * (MOST_SCANNED_BYTES / MOST_SCANNED_ROWS) as u64 {
+            return 1;
+        }
+        let tested = self.filters.iter().flat_map(|filter| match filter {
+            Filter::Between { .. } => &[],
+            Filter::Predicate(predicate) => predicate.columns(),
+        });
+        let read = self.columns.iter().chain(tested).filter_map(|&column| segment.columns.get(column));
+        1 + read.map(|stats| stats.value_bytes as usize).sum::<usize>()
     }
 
     fn passing(&self, rows: &Rows, at: usize, filter: &Filter) -> Result<Rows> {

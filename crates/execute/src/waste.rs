@@ -108,12 +108,22 @@ impl Waste {
     }
 }
 
-/// Whether it drops rows by nothing but the partners of one input's keys: a join, or a test of a left join's right side.
+/// For the pairs that an EXISTS has tried for one frame.
+pub fn note_tries(join: &Join, tried: usize) -> Result<()> {
+    if join.may_be_swept && tried as i64 > MOST_WASTED {
+        return Err(Error::user(WASTED_PAIRS, "an EXISTS tries very many pairs for each row"));
+    }
+    Ok(())
+}
+
+/// Whether it drops rows by nothing but the partners of one input's keys and comparisons: a join, or a test of a left join's right side.
 fn drops_by_keys(recipe: &Recipe, step: &Step) -> bool {
     let is_plain = |join: &Join| {
-        let columns = join.left_keys.iter().flat_map(|key| key.columns());
+        let columns = join.left_keys.iter().chain(&join.condition).flat_map(|key| key.columns());
+        let columns = columns.filter(|&&at| join.condition.is_none() || at < join.left.types(recipe).len());
         let inputs = columns.map(|&at| input_of(recipe, &join.left, at));
-        join.condition.is_none() && matches!({ inputs }.all_equal_value(), Ok(Some(_)))
+        let is_sorted = join.may_be_swept && matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
+        (join.condition.is_none() || is_sorted) && matches!({ inputs }.all_equal_value(), Ok(Some(_)))
     };
     match step {
         Step::Join(join) => join.kind != JoinKind::Left && is_plain(join),

@@ -146,6 +146,8 @@ pub struct Join {
     pub right: Right,
     /// A further condition on a pair. It numbers the left columns, then the right.
     pub condition: Option<Scalar>,
+    /// Whether the exact-only path could answer it as [an EXISTS](ballpark_sql::Sweep), without trying its pairs.
+    pub may_be_swept: bool,
     /// The columns to yield, numbered as in `condition`. Semi and anti joins yield only left columns.
     pub columns: Vec<usize>,
 }

@@ -10,15 +10,52 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, Result};
-use datafusion::functions_aggregate::expr_fn::{max, min};
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Cast, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, Projection,
-    binary_expr, lit,
+    Aggregate, AggregateUDF, Cast, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator,
+    Projection, binary_expr, lit,
 };
 use itertools::Itertools;
 
 use super::sieves::is_fixed;
+
+/// What the names of a key's least and greatest values begin with.
+pub const EXTREME: &str = "#extreme";
+
+/// Of a value of the subquery's row with one of the outer row.
+#[derive(Clone, Copy)]
+pub struct Comparison<'a> {
+    pub theirs: &'a Expr,
+    pub op: Operator,
+    pub ours: &'a Expr,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn of(test: &'a Expr, is_theirs: impl Fn(&Column) -> bool) -> Option<Self> {
+        let Expr::BinaryExpr(test) = test else { return None };
+        let reads = |side: &Expr| side.column_refs().into_iter().map(&is_theirs).collect_vec();
+        let sides = [(&*test.left, test.op, &*test.right), (&*test.right, test.op.swap()?, &*test.left)];
+        sides.into_iter().map(|(theirs, op, ours)| Self { theirs, op, ours }).find(|it| {
+            !reads(it.theirs).contains(&false) && !reads(it.ours).contains(&true) && !it.extremes().is_empty()
+        })
+    }
+
+    /// If any row passes, one of these of their values does.
+    pub fn extremes(&self) -> Vec<Arc<AggregateUDF>> {
+        match self.op {
+            Operator::Lt | Operator::LtEq => vec![min_udaf()],
+            Operator::Gt | Operator::GtEq => vec![max_udaf()],
+            Operator::NotEq => vec![min_udaf(), max_udaf()],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// Whether its values are compared as they are sorted.
+pub fn is_ordered(of: &DataType) -> bool {
+    of.is_numeric() || of.is_string() || matches!(of, DataType::Date32 | DataType::Timestamp(..))
+}
 
 pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -55,12 +92,7 @@ fn by_extremes(join: &Join) -> Option<(LogicalPlan, Expr)> {
     let reads_them = |expr: &Expr| expr.column_refs().iter().any(|it| rows.has_column(it));
     let tests = split_conjunction(join.filter.as_ref().filter(|it| !join.null_aware && !is_fixed(it))?);
     let at = tests.iter().positions(|test| reads_them(test)).exactly_one().ok()?;
-    let Expr::BinaryExpr(test) = tests[at] else { return None };
-    let (theirs, op, ours) = match [&test.left, &test.right].map(|side| reads_them(side)) {
-        [true, false] => (&*test.left, test.op, &*test.right),
-        [false, true] => (&*test.right, test.op.swap()?, &*test.left),
-        _ => return None,
-    };
+    let test @ Comparison { theirs, op, ours } = Comparison::of(tests[at], |it| rows.has_column(it))?;
     // A cast between these keeps the order, and so is left to the rows that have a partner.
     let column = match theirs {
         Expr::Cast(cast) => {
@@ -73,17 +105,10 @@ fn by_extremes(join: &Join) -> Option<(LogicalPlan, Expr)> {
     };
     let (value, of) =
         (Expr::Column(column.clone()), rows.field(rows.maybe_index_of_column(column)?).data_type());
-    let is_ordered =
-        of.is_numeric() || of.is_string() || matches!(of, DataType::Date32 | DataType::Timestamp(..));
-    let ends = match is_ordered.then_some(op)? {
-        Operator::Lt | Operator::LtEq => vec![min(value.clone())],
-        Operator::Gt | Operator::GtEq => vec![max(value.clone())],
-        Operator::NotEq => vec![min(value.clone()), max(value.clone())],
-        _ => return None,
-    };
+    let ends = is_ordered(of).then(|| test.extremes())?.into_iter().map(|end| end.call(vec![value.clone()]));
     // A mark is named after the subquery's columns, so these stay in the same table.
-    let names = (0..ends.len()).map(|at| Column::new(column.relation.clone(), format!("#extreme {at}")));
-    let ends = ends.into_iter().zip(names.clone()).map(|(end, it)| end.alias_qualified(it.relation, it.name));
+    let names = (0..ends.len()).map(|at| Column::new(column.relation.clone(), format!("{EXTREME} {at}")));
+    let ends = ends.zip(names.clone()).map(|(end, it)| end.alias_qualified(it.relation, it.name));
     let keys = join.on.iter().flat_map(|(_, key)| key.column_refs()).sorted().dedup().cloned();
     let right =
         Aggregate::try_new(join.right.clone(), keys.map(Expr::Column).collect(), ends.collect()).ok()?;

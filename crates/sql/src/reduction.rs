@@ -19,12 +19,14 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Extension, Filter, Join, LogicalPlan, Projection,
+    Aggregate, Expr, ExprSchemable, Extension, Filter, Join, LogicalPlan, Operator, Projection, binary_expr,
 };
 use itertools::Itertools;
 
+use super::duplicates::Comparison;
 use super::once::{Once, has, is_unsteady};
 use super::sieves::{Moved, is_fixed, may_fail};
+use super::sweep::Sweep;
 
 /// A region that would grow to more steps is left as it is.
 const MOST_STEPS: usize = 4096;
@@ -74,6 +76,8 @@ struct Link {
     target: usize,
     source: usize,
     on: Vec<(Expr, Expr)>,
+    /// Comparisons that a partner must pass too, if [a sort](super::sweep) can answer them.
+    compared: Vec<(Expr, Operator, Expr)>,
     nulls: NullEquality,
 }
 
@@ -154,7 +158,29 @@ impl Region {
             let (target, source, on) = (a.relation, b.relation, (a.expr, b.expr));
             match links.iter_mut().find(|it| (it.target, it.source) == (target, source)) {
                 Some(link) => link.on.push(on),
-                None => links.push(Link { target, source, on: vec![on], nulls: join.null_equality }),
+                None => links.push(Link {
+                    target,
+                    source,
+                    on: vec![on],
+                    compared: Vec::new(),
+                    nulls: join.null_equality,
+                }),
+            }
+        }
+        for test in join.filter.iter().flat_map(split_conjunction) {
+            let Some(Comparison { theirs, op, ours }) =
+                Comparison::of(test, |it| join.left.schema().has_column(it))
+            else {
+                continue;
+            };
+            let Some((a, b)) = key(theirs, &join.left, 0).zip(key(ours, &join.right, 1)) else { continue };
+            let (target, source, compared) = (a.relation, b.relation, vec![(a.expr, op, b.expr)]);
+            let link = Link { target, source, on: Vec::new(), compared, nulls: join.null_equality };
+            let link = if optional == Some(0) { link.reversed() } else { link };
+            match links.iter_mut().find(|it| it.pair() == link.pair()) {
+                Some(known) if known.compared.len() < 2 => known.compared.extend(link.compared),
+                Some(_) => {}
+                None => links.push(link),
             }
         }
         let mut mark = None;
@@ -196,7 +222,8 @@ impl Region {
         };
         let is_safe =
             |it: &Link| it.on.iter().all(|(a, b)| is_safe_key(a, it.target) && is_safe_key(b, it.source));
-        self.needs.retain(is_safe);
+        self.needs.iter_mut().for_each(|it| it.compared.clear());
+        self.needs.retain(|it| !it.on.is_empty() && is_safe(it));
         self.exclusions.retain(|(link, test)| is_safe(link) && !test.iter().any(may_fail));
         self.tests.retain(|test| !may_fail(&test.expr) && self.marks.iter().all(is_safe));
     }
@@ -209,14 +236,21 @@ impl Region {
             trees.iter_mut().filter(|tree| **tree == theirs).for_each(|tree| *tree = ours);
             ours != theirs
         };
-        self.needs.iter().map(Link::pair).filter(joins_two_trees).collect()
+        self.needs
+            .iter()
+            .sorted_by_key(|it| it.on.is_empty())
+            .map(Link::pair)
+            .filter(joins_two_trees)
+            .collect()
     }
 }
 
 impl Link {
     fn reversed(&self) -> Self {
         let on = self.on.iter().map(|(a, b)| (b.clone(), a.clone())).collect();
-        Self { target: self.source, source: self.target, on, nulls: self.nulls }
+        let turned = |(a, op, b): &(Expr, Operator, Expr)| Some((b.clone(), op.swap()?, a.clone()));
+        let compared = self.compared.iter().filter_map(turned).collect();
+        Self { target: self.source, source: self.target, on, compared, nulls: self.nulls }
     }
 
     fn pair(&self) -> [usize; 2] {
@@ -285,8 +319,9 @@ impl Reducer {
     /// A relation whose own joins, if it has any, are reduced by each other and by its plain neighbours.
     fn reduced_within(&mut self, region: &Region, relation: usize) -> Result<LogicalPlan> {
         let mut rows = region.relations[relation].clone();
-        for link in region.needs.iter().filter(|it| it.target == relation) {
-            let source = &region.relations[link.source];
+        for link in region.needs.iter().filter(|it| it.target == relation && !it.on.is_empty()) {
+            let (source, link) =
+                (&region.relations[link.source], &Link { compared: Vec::new(), ..link.clone() });
             if !has(source, is_join) && !has(source, is_unsteady) {
                 rows = with_joins_tested(rows, link, &self.keys(source.clone(), link)?)?;
             }
@@ -316,7 +351,12 @@ impl Reducer {
             if let Some(test) = test {
                 let passing = LogicalPlan::Filter(Filter::try_new(test.clone(), source.clone().into())?);
                 let on = columns(&keys).into_iter().map(|key| (key.clone(), key)).collect();
-                keys = tested(keys, &Link { on, ..*link }, JoinType::LeftAnti, self.keys(passing, link)?)?;
+                keys = tested(
+                    keys,
+                    &Link { on, ..link.clone() },
+                    JoinType::LeftAnti,
+                    self.keys(passing, link)?,
+                )?;
             }
             rows = tested(rows, link, JoinType::LeftAnti, keys)?;
         }
@@ -334,10 +374,10 @@ impl Reducer {
         Projection::try_new(own, rows.into()).map(LogicalPlan::Projection)
     }
 
-    /// Each of the source's keys, once.
+    /// Each of the source's keys, once for each of the values that are compared.
     fn keys(&mut self, source: LogicalPlan, link: &Link) -> Result<LogicalPlan> {
-        let named =
-            link.on.iter().map(|(_, key)| key.clone().alias(format!("#partner {}", self.next_name())));
+        let values = link.on.iter().map(|(_, key)| key).chain(link.compared.iter().map(|(.., value)| value));
+        let named = values.map(|key| key.clone().alias(format!("#partner {}", self.next_name())));
         let keys = LogicalPlan::Projection(Projection::try_new(named.collect(), source.into())?);
         let by = columns(&keys);
         Aggregate::try_new(keys.into(), by, Vec::new()).map(LogicalPlan::Aggregate)
@@ -369,8 +409,19 @@ impl Reducer {
 /// The rows of a link's target that have, or that lack, one of these keys.
 fn tested(rows: LogicalPlan, link: &Link, kind: JoinType, keys: LogicalPlan) -> Result<LogicalPlan> {
     let on = link.on.iter().map(|(key, _)| key.clone()).zip(columns(&keys)).collect();
-    Join::try_new(rows.into(), keys.into(), on, None, kind, JoinConstraint::On, link.nulls, false)
-        .map(LogicalPlan::Join)
+    let compared = link.compared.iter().zip(columns(&keys).split_off(link.on.len()));
+    let filter = conjunction(compared.map(|((ours, op, _), theirs)| binary_expr(ours.clone(), *op, theirs)));
+    let mut join =
+        Join::try_new(rows.into(), keys.into(), on, filter, kind, JoinConstraint::On, link.nulls, false)?;
+    if join.filter.is_some() && Sweep::of_join(&join).is_none() {
+        if join.on.is_empty() {
+            return Ok(Arc::unwrap_or_clone(join.left));
+        }
+        let by = join.on.iter().map(|(_, key)| key.clone()).collect();
+        join.right = LogicalPlan::Aggregate(Aggregate::try_new(join.right, by, Vec::new())?).into();
+        join.filter = None;
+    }
+    Ok(LogicalPlan::Join(join))
 }
 
 /// The same test, just above the target's own joins. It is left out if a step on the way there would mix the rows of its keys.
@@ -402,7 +453,7 @@ fn with_joins_tested(rows: LogicalPlan, link: &Link, keys: &LogicalPlan) -> Resu
     origins.resize(rows.schema().fields().len(), None);
     let on = link.on.iter().map(|(a, b)| Some((origin(a, rows.schema(), &origins)?.expr, b.clone())));
     let Some(on) = on.collect() else { return Ok(rows) };
-    let link = Link { on, ..*link };
+    let link = Link { on, ..link.clone() };
     rows.map_children(|input| with_joins_tested(input, &link, keys).map(Transformed::yes)).data()
 }
 

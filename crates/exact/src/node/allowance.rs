@@ -72,9 +72,14 @@ impl Allowance {
             .with_disk_manager_builder(disk(mode))
             .with_max_spill_merge_fan_in(MERGE_FAN_IN)
             .build_arc()?;
-        let most = self.limits.spill.unwrap_or(free_bytes(&self.dir) / 8);
-        let spill = Spill { files, dir: self.dir.clone(), most };
+        let spill = Spill { files, dir: self.dir.clone(), most: self.disk_bytes() };
         Ok((environment, spill))
+    }
+
+    /// What an attempt that began now could spill.
+    pub fn disk_bytes(&self) -> u64 {
+        let free = free_bytes(&self.dir);
+        self.limits.spill.map_or(free / 8, |most| most.min(free))
     }
 }
 

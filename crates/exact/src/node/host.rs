@@ -79,9 +79,12 @@ impl Request for ListCheckpoints {
     type Reply = Vec<Checkpoint>;
 }
 
-/// Asks how many bytes of memory a worker could have.
+/// Asks how many bytes a worker could have for an attempt.
 #[derive(Serialize, Deserialize)]
-pub struct Capacity;
+pub enum Capacity {
+    Memory,
+    Disk,
+}
 
 impl Request for Capacity {
     const METHOD: &'static str = "exact.capacity";
@@ -151,14 +154,21 @@ impl Hosted {
 }
 
 pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
-    let [hosts, reports, lists, reads, stages] = std::array::from_fn(|_| node.clone());
+    let [hosts, reports, lists, capacities, reads, stages] = std::array::from_fn(|_| node.clone());
     router
         .task(move |task: Host, _| host(hosts.clone(), task))
         .call(move |call: Report| std::future::ready(reports.hosted().report(call.attempt)))
         .call(move |call: ListCheckpoints| {
             std::future::ready(Ok(lists.hosted().list_checkpoints(call.attempt)))
         })
-        .call(|Capacity| std::future::ready(Ok(ballpark_memory::capacity())))
+        .call(move |of: Capacity| {
+            let allowance = capacities.hosted().allowance.clone();
+            let measure = move || match of {
+                Capacity::Memory => ballpark_memory::capacity(),
+                Capacity::Disk => allowance.disk_bytes() as usize,
+            };
+            async { tokio::task::spawn_blocking(measure).await.map_err(Error::bug) }
+        })
         .task(move |read: Read, _| read.answer(reads.clone()))
         .stages(move |attempt| stages.hosted().stage_host(attempt))
 }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use ballpark_sql::once::{has, is_unsteady};
 use datafusion::common::{Column, JoinConstraint, JoinType, NullEquality, Result};
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
+use datafusion::functions_aggregate::expr_fn::count;
+use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan, Projection, ident, lit};
 
 use super::estimate::{self, Estimate, combinations, pairs_per_match};
 use super::exchange::{Exchange, Side};
@@ -76,7 +78,7 @@ impl Pass<'_> {
         side
     }
 
-    /// Makes NOT IN a plain anti join, if its subquery is known to have rows and no NULL. DataFusion would otherwise
+    /// Makes NOT IN a plain anti join, by first dropping the rows that its NULLs would. DataFusion would otherwise
     /// bring the whole of the other side to one node.
     fn settles_nulls(&mut self, left: &mut Estimated, right: &mut Estimated, terms: &Terms) -> Result<bool> {
         let ([(key, among)], None, JoinType::LeftAnti) = (&terms.on[..], &terms.filter, terms.kind) else {
@@ -84,12 +86,27 @@ impl Pass<'_> {
         };
         self.propose(right);
         let known = right.materialized().zip(estimate::column_in(among, right.plan.schema()));
-        if !known.is_some_and(|(rows, at)| rows.has_values_only(at)) {
+        if known.is_some_and(|(rows, at)| rows.has_values_only(at)) {
+            let input = Arc::new(std::mem::take(&mut left.plan));
+            left.plan = LogicalPlan::Filter(Filter::try_new(key.clone().is_not_null(), input)?);
+            return Ok(true);
+        }
+        let is_large = right.estimate.bytes() > self.network.most_bytes as f64;
+        if !(right.materialized().is_some() || is_large && !has(&right.plan, is_unsteady))
+            || among.is_volatile()
+        {
             return Ok(false);
         }
-        let input = Arc::new(std::mem::take(&mut left.plan));
-        left.plan =
-            LogicalPlan::Filter(datafusion::logical_expr::Filter::try_new(key.clone().is_not_null(), input)?);
+        let (rows, values) = ("#rows sought", "#values sought");
+        let calls = vec![count(lit(1)).alias(rows), count(among.clone()).alias(values)];
+        let plan = LogicalPlan::Aggregate(Aggregate::try_new(right.plan.clone().into(), Vec::new(), calls)?);
+        let mut estimate = Estimate::of(&plan, vec![right.estimate.clone()]);
+        // One that has outgrown its limit holds no other candidate.
+        estimate.below.is_unsettled &= !self.too_large.contains(&right.plan);
+        let has_no_null = ident(rows).eq(ident(values)).and(key.clone().is_not_null());
+        let filter = Some(ident(rows).eq(lit(0_i64)).or(has_no_null));
+        let test = Terms { on: Vec::new(), filter, kind: JoinType::LeftSemi, null_aware: false, ..*terms };
+        *left = self.join(left.clone(), Estimated { plan, estimate }, test)?;
         Ok(true)
     }
 }

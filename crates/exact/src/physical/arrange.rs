@@ -13,6 +13,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::{Distribution, LexOrdering};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -21,12 +22,10 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
-use super::opaque::OpaqueExec;
+use super::opaque::{OPAQUE, Opaque};
 use super::peers::with_peers_together;
-
-type Plan = Arc<dyn ExecutionPlan>;
+use super::through::{Plan, Through, ThroughExec};
 
 #[derive(Debug)]
 pub struct Arrange {
@@ -56,7 +55,7 @@ impl PhysicalOptimizerRule for Arrange {
 fn arranged(step: Plan, streams: usize, most_kept: usize) -> Result<Plan> {
     if let Some(sort) = step.downcast_ref::<SortExec>() {
         let (input, kept) =
-            (OpaqueExec::over(sort.input().clone()), sort.fetch().filter(|&rows| rows <= most_kept));
+            (OPAQUE.over(sort.input().clone()), sort.fetch().filter(|&rows| rows <= most_kept));
         let rows = merged(sorted(input, sort.expr().clone(), kept), sort.expr().clone(), kept);
         // The limit is a step of its own, since datafusion-distributed would hand the merge's down to the sort.
         let is_limited = kept == sort.fetch();
@@ -76,7 +75,7 @@ fn arranged(step: Plan, streams: usize, most_kept: usize) -> Result<Plan> {
         return Ok(step);
     }
     // What a step needs may follow from what it knows of its input.
-    let step = step.map_children(|input| Ok(Transformed::yes(OpaqueExec::over(input))))?.data;
+    let step = step.map_children(|input| Ok(Transformed::yes(OPAQUE.over(input))))?.data;
     let most_rows = step.downcast_ref::<GlobalLimitExec>().and_then(|it| it.fetch()?.checked_add(it.skip()));
     let mut needs = needs(&step);
     step.map_children(|input| {
@@ -147,7 +146,8 @@ fn outline(step: &Plan) -> Outline {
         Outline { descending, skip: 0, fetch: merge.fetch() }
     } else if let Some(limit) = step.downcast_ref::<GlobalLimitExec>() {
         outline(limit.input()).limited(limit.skip(), limit.fetch())
-    } else if step.is::<ProjectionExec>() || step.is::<OpaqueExec>() || step.is::<CooperativeExec>() {
+    } else if step.is::<ProjectionExec>() || step.is::<ThroughExec<Opaque>>() || step.is::<CooperativeExec>()
+    {
         outline(step.children()[0])
     } else {
         Outline::default()

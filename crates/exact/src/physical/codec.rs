@@ -11,12 +11,14 @@ use datafusion_proto::bytes::physical_plan_from_bytes_with_extension_codec;
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 
-use super::drained::DrainedExec;
+use super::drained::Drained;
 use super::fragment::{Fragment, FragmentExec, Steps};
-use super::opaque::OpaqueExec;
-use super::pairs::PairsExec;
-use super::peers::PeersExec;
-use super::sink::SinkExec;
+use super::opaque::{BARRIER, OPAQUE, Opaque};
+use super::pairs::Pairs;
+use super::partitions::ByPartition;
+use super::peers::Peers;
+use super::sink::Sunk;
+use super::through::{Through, kind_of};
 use super::{Batches, BatchesExec};
 use crate::scan::{Scan, ScanExec, Unit};
 
@@ -31,6 +33,7 @@ enum Step {
     Peers,
     Pairs(u64),
     Drained,
+    ByPartition,
 }
 
 #[derive(Debug)]
@@ -45,12 +48,13 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         Ok(match (postcard::from_bytes(bytes).map_err(Error::bug)?, inputs) {
-            (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
-            (Step::Barrier, [input]) => OpaqueExec::of(input.clone(), true),
-            (Step::Peers, [input]) => Arc::new(PeersExec(input.clone())),
-            (Step::Pairs(spare), [input]) => PairsExec::over(input.clone(), spare),
-            (Step::Drained, [input]) => DrainedExec::over(input.clone()),
-            (Step::Sink(order), [input]) => SinkExec::over(input.clone(), order),
+            (Step::Opaque, [input]) => OPAQUE.over(input.clone()),
+            (Step::Barrier, [input]) => BARRIER.over(input.clone()),
+            (Step::Peers, [input]) => Peers.over(input.clone()),
+            (Step::Pairs(spare), [input]) => Pairs { spare }.over(input.clone()),
+            (Step::Drained, [input]) => Drained.over(input.clone()),
+            (Step::ByPartition, [input]) => ByPartition.over(input.clone()),
+            (Step::Sink(order), [input]) => Sunk(order).over(input.clone()),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
             (Step::Fragment { steps, id, units, replayed, streams }, []) => {
@@ -67,15 +71,17 @@ impl PhysicalExtensionCodec for Codec {
         bytes: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        let step = if let Some(OpaqueExec { is_barrier, .. }) = node.downcast_ref() {
+        let step = if let Some(Opaque { is_barrier }) = kind_of(&node) {
             if *is_barrier { Step::Barrier } else { Step::Opaque }
-        } else if node.is::<PeersExec>() {
+        } else if let Some(Peers) = kind_of(&node) {
             Step::Peers
-        } else if let Some(PairsExec { spare, .. }) = node.downcast_ref() {
+        } else if let Some(Pairs { spare }) = kind_of(&node) {
             Step::Pairs(*spare)
-        } else if node.is::<DrainedExec>() {
+        } else if let Some(Drained) = kind_of(&node) {
             Step::Drained
-        } else if let Some(SinkExec { order, .. }) = node.downcast_ref() {
+        } else if let Some(ByPartition) = kind_of(&node) {
+            Step::ByPartition
+        } else if let Some(Sunk(order)) = kind_of(&node) {
             Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {
             Step::Scan(leaf.clone())

@@ -10,7 +10,6 @@ use datafusion::config::ConfigOptions;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{
@@ -21,17 +20,16 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use super::BatchesExec;
 use super::fragment::{Fragment, Steps};
 use super::interrupt::YieldAfterJoins;
-use super::pairs::PairsExec;
+use super::pairs::Pairs;
+use super::through::{Plan, Through};
 use crate::scan::{Pieces, ScanExec, copied_bytes};
 
 const MOST_FRUGALLY_HASHED: usize = 512 << 10;
 
-type Plan = Arc<dyn ExecutionPlan>;
-
 #[derive(Debug)]
 pub struct Fuse {
     pub pieces: Arc<Pieces>,
-    /// If present, each join by keys is put under a [`PairsExec`].
+    /// If present, each join by keys is put under [`Pairs`].
     pub spare_pairs: Option<u64>,
 }
 
@@ -111,7 +109,7 @@ impl Fuse {
         if let Some(spare) = self.spare_pairs
             && (plan.is::<HashJoinExec>() || plan.is::<SortMergeJoinExec>())
         {
-            plan = PairsExec::over(plan, spare);
+            plan = Pairs { spare }.over(plan);
         }
         Ok((plan, open))
     }

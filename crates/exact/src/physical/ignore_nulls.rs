@@ -41,17 +41,7 @@ impl WindowUDFImpl for IgnoringNulls {
     }
 
     fn partition_evaluator(&self, arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        let place = || {
-            let place = arguments.input_exprs().get(1)?.downcast_ref::<Literal>()?.value();
-            let place: u64 = place.cast_to(&DataType::UInt64).ok()?.try_into().ok()?;
-            usize::try_from(place).ok()?.checked_sub(1)
-        };
-        let sought = match self.name() {
-            "first_value" => Sought::After(0),
-            "nth_value" => place().map_or(Sought::Other, Sought::After),
-            "last_value" => Sought::Last,
-            _ => Sought::Other,
-        };
+        let sought = Sought::by(self.name(), arguments.input_exprs());
         let function = self.0.partition_evaluator_factory(arguments)?;
         Ok(Box::new(Search {
             function,
@@ -66,11 +56,27 @@ impl WindowUDFImpl for IgnoringNulls {
 
 /// Which of a frame's values.
 #[derive(Clone, Copy, Debug)]
-enum Sought {
+pub enum Sought {
     After(usize),
     Last,
     /// DataFusion finds it, as for LAG and LEAD.
     Other,
+}
+
+impl Sought {
+    pub fn by(function: &str, arguments: &[Arc<dyn PhysicalExpr>]) -> Self {
+        match (function, arguments) {
+            ("first_value", _) => Self::After(0),
+            ("nth_value", [_, place]) if let Some(place @ 1..) = count_of(place) => Self::After(place - 1),
+            ("last_value", _) => Self::Last,
+            _ => Self::Other,
+        }
+    }
+}
+
+pub fn count_of(argument: &Arc<dyn PhysicalExpr>) -> Option<usize> {
+    let count = argument.downcast_ref::<Literal>()?.value().cast_to(&DataType::UInt64).ok()?;
+    u64::try_from(count).ok()?.try_into().ok()
 }
 
 #[derive(Debug)]

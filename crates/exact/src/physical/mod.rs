@@ -19,11 +19,14 @@ mod interrupt;
 mod leaf;
 mod opaque;
 mod pairs;
+mod partitions;
 mod peers;
 mod percentiles;
 mod session;
 mod sink;
 mod tallies;
+mod thinning;
+mod through;
 mod windows;
 
 pub use self::batches::{Batches, BatchesExec, copied};

@@ -4,7 +4,6 @@
 //! remembers unique columns by positions that a projection does not move, and takes a constant for constant still, after an
 //! outer join or a ROLLUP has put NULLs beside it. A worker works all this out again, so what hides it stays in the plan.
 
-use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, MutableArrayData, RecordBatch, RecordBatchOptions, make_array};
@@ -13,21 +12,17 @@ use async_trait::async_trait;
 use ballpark_memory::{afford, rows_within};
 use ballpark_sql::Barrier;
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::CardinalityEffect;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
-};
+use datafusion::physical_expr::EquivalenceProperties;
+use datafusion::physical_plan::{ExecutionPlan, PlanProperties};
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::batches::copied;
+use super::through::{Output, Plan, Through, ThroughExec};
 
 /// Nothing is fused with a scan through an opaque step, which is just what a view's [`Barrier`] asks.
 pub struct Barriers;
@@ -43,79 +38,31 @@ impl ExtensionPlanner for Barriers {
         _: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        Ok(node.as_any().is::<Barrier>().then(|| OpaqueExec::of(inputs[0].clone(), true)))
+        Ok(node.as_any().is::<Barrier>().then(|| BARRIER.over(inputs[0].clone())))
     }
 }
 
 /// Its input, of whose columns nothing is known.
-#[derive(Debug)]
-pub struct OpaqueExec {
-    input: Arc<dyn ExecutionPlan>,
-    properties: Arc<PlanProperties>,
+#[derive(Clone, Debug)]
+pub struct Opaque {
     /// Whether it stands for a [`Barrier`], and so lets nothing through but the values of its rows.
     pub is_barrier: bool,
 }
 
-impl OpaqueExec {
-    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-        Self::of(input, false)
-    }
+pub const OPAQUE: Opaque = Opaque { is_barrier: false };
+pub const BARRIER: Opaque = Opaque { is_barrier: true };
 
-    pub fn of(input: Arc<dyn ExecutionPlan>, is_barrier: bool) -> Arc<dyn ExecutionPlan> {
+impl Through for Opaque {
+    const NAME: &'static str = "OpaqueExec";
+    const SHOWS_STATISTICS: bool = true;
+    type Shared = ();
+
+    fn properties(input: &Plan) -> Arc<PlanProperties> {
         let nothing = EquivalenceProperties::new(input.schema());
-        let properties = input.properties().as_ref().clone().with_eq_properties(nothing);
-        Arc::new(Self { input, properties: properties.into(), is_barrier })
-    }
-}
-
-impl ExecutionPlan for OpaqueExec {
-    fn name(&self) -> &str {
-        "OpaqueExec"
+        input.properties().as_ref().clone().with_eq_properties(nothing).into()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        vec![&self.input]
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        mut children: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::of(children.swap_remove(0), self.is_barrier))
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
-        vec![false]
-    }
-
-    fn cardinality_effect(&self) -> CardinalityEffect {
-        CardinalityEffect::Equal
-    }
-
-    fn child_stats_requests(&self, stream: Option<usize>) -> Vec<ChildStats> {
-        vec![ChildStats::At(stream)]
-    }
-
-    fn statistics_from_inputs(
-        &self,
-        inputs: &[Arc<Statistics>],
-        _: &StatisticsArgs,
-    ) -> Result<Arc<Statistics>> {
-        Ok(inputs[0].clone())
-    }
-
-    fn execute(&self, stream: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(step: &ThroughExec<Self>, stream: usize, context: Arc<TaskContext>) -> Result<Output> {
         // A window over whole partitions gives all its rows at once, and a sort cannot spill a part of a batch.
         let most = context.session_config().batch_size();
         let parts = move |batch: RecordBatch| {
@@ -125,10 +72,10 @@ impl ExecutionPlan for OpaqueExec {
                 false => copied(&batch.slice(first, most.min(rows - first))),
             }))
         };
-        let batches = self.input.execute(stream, context)?.map_ok(parts).try_flatten();
-        let is_barrier = self.is_barrier;
+        let batches = step.input.execute(stream, context)?.map_ok(parts).try_flatten();
+        let is_barrier = step.kind.is_barrier;
         let batches = batches.map(move |batch| if is_barrier { only_values(&batch?) } else { batch });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(batches.boxed())
     }
 }
 
@@ -162,10 +109,4 @@ fn only_values(batch: &RecordBatch) -> Result<RecordBatch> {
     let columns = batch.columns().iter().map(afresh).collect::<Result<_>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
-}
-
-impl DisplayAs for OpaqueExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(self.name())
-    }
 }

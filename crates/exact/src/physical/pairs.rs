@@ -1,46 +1,78 @@
 //! Ends an attempt in which a join lists far more pairs than it takes rows. They may be those of a hot key that another join
-//! drops, so the next attempt begins with [a full reduction](ballpark_sql::fully_reduced).
+//! drops, so the next attempt begins with [a full reduction](ballpark_sql::fully_reduced). Likewise if an EXISTS tries very many,
+//! which [a sort](ballpark_sql::swept) could spare it.
 
-use std::fmt;
 use std::iter::successors;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use arrow::datatypes::DataType;
 use ballpark_error::Error;
-use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::TryStreamExt;
+use ballpark_sql::{Sweep, in_turn};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::{ColumnarValue, Expr, LogicalPlan, ScalarUDF, Volatility, create_udf, lit};
+use futures::{StreamExt, TryStreamExt};
 
+use super::through::{Output, Plan, Through, ThroughExec};
 use crate::node::Sandbox;
 
 /// The code of the error that ends such an attempt.
 pub const TOO_MANY_PAIRS: &str = "too_many_pairs";
 
 const PAIRS_A_ROW: u64 = 32;
+/// An EXISTS may try so many for each that a join may list, since a sort is dearer than a reduction.
+const TRIES_A_PAIR: u64 = 16;
 const LOOK_EVERY: u64 = 1 << 20;
 
 /// The rows of the join below it.
-#[derive(Debug)]
-pub struct PairsExec {
-    input: Arc<dyn ExecutionPlan>,
+#[derive(Clone, Debug)]
+pub struct Pairs {
     /// How many it may list on one node, beyond its share for each row.
     pub spare: u64,
-    listed: Arc<AtomicU64>,
 }
 
-impl PairsExec {
-    pub fn over(input: Arc<dyn ExecutionPlan>, spare: u64) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Self { input, spare, listed: Arc::default() })
-    }
+fn end_attempt() {
+    Sandbox::end_here(Error::user(TOO_MANY_PAIRS, "a join lists far more pairs than it takes rows"));
+}
+
+/// For one attempt on one node. It returns a condition, until that has been asked of more pairs than its last argument.
+/// The second has a value for each pair, as a condition that is the same for all of them may not.
+pub fn counting_tries() -> ScalarUDF {
+    let tried = AtomicU64::new(0);
+    let count = move |arguments: &[ColumnarValue]| {
+        if let [_, ColumnarValue::Array(pairs), ColumnarValue::Scalar(ScalarValue::UInt64(Some(most)))] =
+            arguments
+            && tried.fetch_add(pairs.len() as u64, Relaxed) > *most
+        {
+            end_attempt();
+        }
+        Ok(arguments[0].clone())
+    };
+    let types = vec![DataType::Boolean, DataType::Boolean, DataType::UInt64];
+    create_udf("counting_tries", types, DataType::Boolean, Volatility::Immutable, Arc::new(count))
+}
+
+/// With [`counting_tries`] around the condition of each EXISTS that a sort could answer.
+pub fn with_tries_counted(plan: LogicalPlan, counter: &ScalarUDF, spare: u64) -> Result<LogicalPlan> {
+    plan.transform_up(|step| match step {
+        LogicalPlan::Join(mut join) if Sweep::of_join(&join).is_some() => {
+            join.filter = join.filter.map(|test| {
+                let each =
+                    test.column_refs().into_iter().min().cloned().map(Expr::Column).unwrap_or_default();
+                counter.call(vec![in_turn(test), each.is_null(), lit(TRIES_A_PAIR * spare)])
+            });
+            Ok(Transformed::yes(LogicalPlan::Join(join)))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
 }
 
 /// From both sides, by the nearest join.
-fn rows_taken(plan: &Arc<dyn ExecutionPlan>) -> u64 {
-    let taken = |step: &Arc<dyn ExecutionPlan>| {
+fn rows_taken(plan: &Plan) -> u64 {
+    let taken = |step: &Plan| {
         let metrics = step.metrics()?;
         let rows = |name| metrics.sum_by_name(name).map(|rows| rows.as_usize() as u64);
         Some(rows("input_rows")? + rows("build_input_rows").unwrap_or(0))
@@ -48,51 +80,19 @@ fn rows_taken(plan: &Arc<dyn ExecutionPlan>) -> u64 {
     successors(Some(plan), |step| step.children().pop()).find_map(taken).unwrap_or(0)
 }
 
-impl ExecutionPlan for PairsExec {
-    fn name(&self) -> &str {
-        "PairsExec"
-    }
+impl Through for Pairs {
+    const NAME: &'static str = "PairsExec";
+    type Shared = AtomicU64;
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.input.properties()
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        vec![&self.input]
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        mut children: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::over(children.swap_remove(0), self.spare))
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn execute(&self, stream: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let (join, spare, listed) = (self.input.clone(), self.spare, self.listed.clone());
-        let batches = self.input.execute(stream, context)?.inspect_ok(move |batch| {
+    fn execute(step: &ThroughExec<Self>, stream: usize, context: Arc<TaskContext>) -> Result<Output> {
+        let (join, spare, listed) = (step.input.clone(), step.kind.spare, step.shared.clone());
+        let batches = step.input.execute(stream, context)?.inspect_ok(move |batch| {
             let rows = batch.num_rows() as u64;
             let listed = listed.fetch_add(rows, Relaxed) + rows;
             if listed % LOOK_EVERY < rows && listed.saturating_sub(spare) > PAIRS_A_ROW * rows_taken(&join) {
-                Sandbox::end_here(Error::user(
-                    TOO_MANY_PAIRS,
-                    "a join lists far more pairs than it takes rows",
-                ));
+                end_attempt();
             }
         });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
-    }
-}
-
-impl DisplayAs for PairsExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(self.name())
+        Ok(batches.boxed())
     }
 }

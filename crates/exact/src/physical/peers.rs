@@ -3,28 +3,29 @@
 //! A window that streams has no value for a row until it has met the last of its peers, and seeks that one anew, from the
 //! first, with every batch. So a long run of peers would take time that is quadratic in its batches.
 
-use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::WindowFrameUnits;
+use datafusion::physical_expr::LexOrdering;
 use datafusion::physical_expr::window::StandardWindowExpr;
-use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 
-/// Its sorted input, in which no batch but the last has only peers.
-#[derive(Debug)]
-pub struct PeersExec(pub Arc<dyn ExecutionPlan>);
+use super::through::{Output, Plan, Through, ThroughExec};
+use crate::scan::copied_bytes;
 
-/// The step, over a [`PeersExec`] if it is a window that waits for peers.
-pub fn with_peers_together(step: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+/// Its sorted input, in which no batch but the last has only peers.
+#[derive(Clone, Debug)]
+pub struct Peers;
+
+/// The step, over [`Peers`] if it is a window that waits for peers.
+pub fn with_peers_together(step: Plan) -> Result<Plan> {
     let waits = |call: &Arc<dyn WindowExpr>| {
         let has_frame = |it: &StandardWindowExpr| {
             it.get_standard_func_expr().create_evaluator().is_ok_and(|it| it.uses_window_frame())
@@ -34,7 +35,7 @@ pub fn with_peers_together(step: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Execu
     };
     match step.downcast_ref::<BoundedWindowAggExec>() {
         Some(window) if window.window_expr().iter().any(waits) => {
-            step.map_children(|rows| Ok(Transformed::yes(Arc::new(PeersExec(rows)) as _))).data()
+            step.map_children(|rows| Ok(Transformed::yes(Peers.over(rows)))).data()
         }
         _ => Ok(step),
     }
@@ -52,35 +53,13 @@ fn has_only_peers(batch: &RecordBatch, order: Option<&LexOrdering>) -> Result<bo
     Ok(last > 0)
 }
 
-impl ExecutionPlan for PeersExec {
-    fn name(&self) -> &str {
-        "PeersExec"
-    }
+impl Through for Peers {
+    const NAME: &'static str = "PeersExec";
+    type Shared = ();
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.0.properties()
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        vec![&self.0]
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        mut children: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self(children.swap_remove(0))))
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn execute(&self, stream: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let first = (self.0.execute(stream, context)?.fuse(), self.properties().output_ordering().cloned());
+    fn execute(step: &ThroughExec<Self>, stream: usize, context: Arc<TaskContext>) -> Result<Output> {
+        let order = step.input.properties().output_ordering().cloned();
+        let first = (step.input.execute(stream, context)?.fuse(), order);
         let runs = stream::try_unfold(first, |(mut batches, order)| async move {
             let mut run = Vec::new();
             while let Some(batch) = batches.try_next().await? {
@@ -93,16 +72,13 @@ impl ExecutionPlan for PeersExec {
             let rows = match &run[..] {
                 [] => return Result::Ok(None),
                 [only] => only.clone(),
-                [first, ..] => concat_batches(first.schema_ref(), &run)?,
+                [first, ..] => {
+                    ballpark_memory::afford(run.iter().map(copied_bytes).sum())?;
+                    concat_batches(first.schema_ref(), &run)?
+                }
             };
             Ok(Some((rows, (batches, order))))
         });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), runs)))
-    }
-}
-
-impl DisplayAs for PeersExec {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(self.name())
+        Ok(runs.boxed())
     }
 }

@@ -47,9 +47,13 @@ use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
+use super::pairs::{counting_tries, with_tries_counted};
+use super::partitions::SpillWindows;
 use super::percentiles::with_shared_percentiles;
-use super::sink::SinkExec;
+use super::sink::Sunk;
 use super::tallies::with_distinct_keys;
+use super::thinning::{Thinned, with_thinned_percentiles};
+use super::through::Through;
 use super::windows::{ignores_nulls, with_copied_texts};
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
@@ -80,13 +84,17 @@ const RUN_BYTES_FOR_ONE_ROW: usize = 16 << 10;
 const FRUGAL_BATCHES: usize = 4;
 /// Each stream holds batches that nobody counts, and its operators are granted some memory whatever the others hold.
 const FRUGAL_STREAMS: usize = 2;
+/// A plan runs away if a step is expected to have more rows than this, and so many for each that is read. Its windows and
+/// percentiles would fill a disk for hours and fail all the same, so they are left to fail for memory.
+const RUNAWAY_ROWS: (f64, f64) = (1e9, 32.0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
     Quick,
-    /// Slower, but every join, sort and count of distinct values can spill, batches are smaller, streams are fewer, and windows keep less.
+    /// Slower, but every join, sort, window and count of distinct values can spill, batches are smaller, and streams are fewer.
     Frugal,
     /// The same, but what cannot always spill does not share its budget. Its share would depend on what else runs at the time.
+    /// And percentiles are found by sorting.
     Unshared,
 }
 
@@ -95,6 +103,7 @@ pub struct Setting {
     config: SessionConfig,
     environment: Arc<RuntimeEnv>,
     manner: Manner,
+    tries: Arc<ScalarUDF>,
 }
 
 impl Setting {
@@ -149,7 +158,7 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-        Ok(Self { config, environment: sandbox.environment.clone(), manner })
+        Ok(Self { config, environment: sandbox.environment.clone(), manner, tries: counting_tries().into() })
     }
 
     fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
@@ -164,10 +173,12 @@ impl Setting {
             all.extend([Quantile::Continuous, Quantile::Discrete].map(|it| Arc::new(Quantiles(it).into())));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });
+        let mut windows = SessionStateDefaults::default_window_functions();
+        windows.push(Arc::new(Thinned.into()));
         SessionStateBuilder::new()
-            .with_scalar_functions(SCALARS.clone())
+            .with_scalar_functions(SCALARS.iter().chain([&self.tries]).cloned().collect())
             .with_aggregate_functions(AGGREGATES.clone())
-            .with_window_functions(SessionStateDefaults::default_window_functions())
+            .with_window_functions(windows)
             .with_runtime_env(self.environment.clone())
             .with_config(config)
     }
@@ -241,10 +252,20 @@ impl Planner {
             Manner::Frugal | Manner::Unshared => FRUGAL_STREAMS,
         };
         let config = self.setting.config.clone().with_target_partitions(streams);
-        let mut session =
-            self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let is_frugal = self.setting.manner != Manner::Quick;
-        let logical = if is_frugal { with_distinct_keys(plan.clone())? } else { plan.clone() };
+        let runs_away = estimate.below.shuffled > RUNAWAY_ROWS.0.max(RUNAWAY_ROWS.1 * estimate.below.scanned);
+        let rules = self.rules(is_frugal && !runs_away);
+        let mut session = self.setting.builder(config.clone()).with_physical_optimizer_rules(rules).build();
+        let mut logical = plan.clone();
+        if let Some(spare) = self.fuse.spare_pairs {
+            logical = with_tries_counted(logical, &self.setting.tries, spare)?;
+        }
+        if self.setting.manner == Manner::Unshared && !runs_away {
+            logical = with_thinned_percentiles(logical)?;
+        }
+        if is_frugal {
+            logical = with_distinct_keys(logical)?;
+        }
         let mut logical = stoppable(with_shared_percentiles(with_small_sets(with_guards(logical)?)?)?)?;
         if is_frugal {
             logical = with_copied_texts(logical, self.batch_rows())?;
@@ -253,7 +274,7 @@ impl Planner {
         let mut physical = planner.create_physical_plan(&logical, &session).await?;
         require_kept(&logical, &physical)?;
         if let Some(order) = sink {
-            physical = SinkExec::over(physical, order);
+            physical = Sunk(order).over(physical);
         }
         tracing::debug!(?estimate.below, "planned\n{}", displayable(physical.as_ref()).indent(false));
         let is_on_disk =
@@ -275,9 +296,12 @@ impl Planner {
         execute_stream(physical, session.task_ctx())
     }
 
-    fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    fn rules(&self, spills_windows: bool) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         let most_kept = if self.setting.manner != Manner::Quick { self.batch_rows() } else { usize::MAX };
         let mut rules = trusted_rules(most_kept);
+        if spills_windows {
+            rules.insert(1, Arc::new(SpillWindows));
+        }
         rules.insert(0, self.fuse.clone());
         rules.push(Arc::new(YieldAfterJoins));
         rules

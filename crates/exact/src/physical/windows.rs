@@ -14,8 +14,10 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Sort, Window, WindowFunctionDefinition, cast};
 use itertools::Itertools;
 
+use super::thinning::THINNED;
+
 /// These see their whole partition at once, whatever their frame.
-const OF_WHOLE_PARTITIONS: [&str; 3] = ["ntile", "percent_rank", "cume_dist"];
+const OF_WHOLE_PARTITIONS: [&str; 4] = ["ntile", "percent_rank", "cume_dist", THINNED];
 
 /// A sort of over `most_kept` rows spills them, and needs no copies.
 pub fn with_copied_texts(plan: LogicalPlan, most_kept: usize) -> Result<LogicalPlan> {
@@ -44,8 +46,9 @@ pub fn ignores_nulls(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
+/// Whether any of its calls does.
 fn streams(window: &Window) -> bool {
-    window.window_expr.iter().all(|expr| match expr.clone().unalias() {
+    window.window_expr.iter().any(|expr| match expr.clone().unalias() {
         Expr::WindowFunction(call) => {
             let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
             let has_frame = is_aggregate || call.fun.name().ends_with("_value");

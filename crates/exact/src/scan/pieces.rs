@@ -71,6 +71,12 @@ fn rows_within(bytes: u64, stored: &Stored) -> u32 {
     (bytes / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32
 }
 
+/// Less than a page only if its average rows are that long, since each part checks the whole page.
+fn part_rows(stored: &Stored) -> u32 {
+    let on_average = PART_BYTES * stored.info.rows / stored.info.bytes.max(1);
+    on_average.clamp(1, rows_within(PART_BYTES, stored).into()) as u32
+}
+
 /// Every piece's input, segment and rows, in the order of their numbers.
 fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Arc<Stored>, Range<u32>)> {
     let segments = plan.segments.iter().enumerate();
@@ -118,7 +124,7 @@ impl Pieces {
                 spares,
                 partition,
                 rows,
-                part_rows: rows_within(PART_BYTES, &stored),
+                part_rows: part_rows(&stored),
                 only: None,
             });
         }

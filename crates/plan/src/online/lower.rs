@@ -184,14 +184,23 @@ impl Lowering<'_> {
             }
         };
         let left_keys = self.bind_all(&left_keys, &left_layout)?;
+        let is_right = |column: &_| right_layout.iter().any(|it| it.try_as_col() == Some(column));
+        let may_be_swept = ballpark_sql::Sweep::of(&link.conditions, is_right).is_some();
         let both = [left_layout, right_layout].concat();
         let condition = conjunction(link.conditions.clone())
             .map(|it| self.scope.bind(&in_turn(it), &both))
             .transpose()?;
         let (columns, layout): (_, Vec<_>) =
             both.into_iter().enumerate().filter(|(_, it)| yielded.contains(it)).unzip();
-        let mut step =
-            Step::Join(Box::new(Join { kind: link.kind, left, left_keys, right, condition, columns }));
+        let mut step = Step::Join(Box::new(Join {
+            kind: link.kind,
+            left,
+            left_keys,
+            right,
+            condition,
+            may_be_swept,
+            columns,
+        }));
         if let Some(predicate) = conjunction(link.filters.clone()).map(in_turn) {
             step = Step::Filter {
                 input: Box::new(step),

@@ -15,6 +15,8 @@ use crate::paging::{Contents, NO_STOP};
 
 /// A view holds a string this long within itself. Longer ones lie in a numbered buffer.
 const INLINE_BYTES: u32 = 12;
+/// A page of long strings may be larger than memory, so only this much of one is copied at a time.
+const COPIED_BYTES: usize = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Text {
@@ -47,23 +49,31 @@ impl Text {
         let (mut page, mut bytes, mut is_ascii) = (usize::MAX, Vec::new(), false);
         // The string that the cursor has reached, where it lies in its page, and its view.
         let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
+        // Where in the page those `bytes` begin.
+        let mut copied_from = None;
         for index in at.iter() {
             if index as usize / PAGE_VALUES != page {
                 page = index as usize / PAGE_VALUES;
-                (next, place) = ((page * PAGE_VALUES) as u32, 0..0);
-                self.bytes.read(file, page, |content| {
-                    content.clone_into(&mut bytes);
-                    Some(())
-                })?;
-                is_ascii = bytes.is_ascii();
+                (next, place, copied_from) = ((page * PAGE_VALUES) as u32, 0..0, None);
             }
             if next <= index {
                 for passed in next..=index {
                     let length = lengths.get(passed)? as u32 * u32::from(lengths.is_valid(passed));
                     place = place.end..place.end + length as usize;
                 }
+                let first = match copied_from {
+                    Some(first) if place.end <= first + bytes.len() => first,
+                    _ => {
+                        self.bytes.read(file, page, |content| {
+                            let end = content.len().min(place.start + COPIED_BYTES).max(place.end);
+                            content.get(place.start..end).map(|part| part.clone_into(&mut bytes))
+                        })?;
+                        is_ascii = bytes.is_ascii();
+                        *copied_from.insert(place.start)
+                    }
+                };
                 let string = bytes
-                    .get(place.clone())
+                    .get(place.start - first..place.end - first)
                     .filter(|string| is_ascii || string.is_ascii() || str::from_utf8(string).is_ok());
                 let string = string.ok_or_else(|| corrupt("a string is malformed"))?;
                 view = make_view(string, out.buffers.len() as u32, long_strings.len() as u32);
