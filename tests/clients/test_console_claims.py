@@ -3,6 +3,7 @@
 import re
 from statistics import NormalDist
 
+import pytest
 from conftest import BY_REGION
 from playwright.sync_api import expect
 from test_console import expect_state, run
@@ -185,3 +186,13 @@ def test_PC11_a_line_does_not_join_the_rows_of_different_lanes(page):
     page.get_by_label("Chart", exact=True).check()
     expect(page.locator("#chart-caption")).to_contain_text("total by month")
     assert "lane" in page.locator("#chart-caption").inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KA10: the catalog has no field for it")
+def test_KA10_a_saved_query_keeps_its_number_of_groups(analyst):  # noqa: F811
+    groups = analyst.get_by_label("Groups that must be that close")
+    groups.select_option("100")
+    save(analyst, "hundred", "SELECT 1")
+    groups.select_option("20")
+    analyst.locator("#saved").get_by_text("hundred").click()
+    assert groups.input_value() == "100"

@@ -202,3 +202,24 @@ def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up, streams
     except Refused as refusal:
         ending = json.loads(refusal.body)
     assert ending["error"]["code"] == "timeout"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RA09: a replay must repeat its token")
+def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up):
+    cluster = up("--workers 1 --layout fixed")
+    cluster.load("t", "SELECT i AS id FROM range(2000000) t(i)")
+    sql = "SELECT SUM(id % 7) FROM t"
+    stopped = cluster.last(sql, until=0.2)
+    assert stopped["state"] == "stopped"
+    cluster.pause("worker-0")
+    updates = cluster.updates(sql, resume=stopped["resume"])
+    update = next(it for it in updates if it["elapsed_ms"] >= 15000)
+    updates.close()
+    cluster.resume("worker-0")
+    cluster.sql("ALTER USER admin SET statement_timeout = '15s'")
+    try:
+        ending = cluster.last(sql, resume=update["resume"], until=0.2)
+    except Refused as refusal:
+        ending = json.loads(refusal.body)
+    if "error" not in ending:
+        pytest.fail("it was answered")

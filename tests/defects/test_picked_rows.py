@@ -147,6 +147,7 @@ def test_the_rows_just_past_those_in_view_cover(up):
         truths = dict(cluster.duckdb.execute(sql).fetchall())
         updates = ask(cluster, sql, 20, in_view=10)
         assert_held([holds(cell, truths[lane]) for update in updates for lane, cell in update["rows"][10:20]])
+        assert_held([holds(cell, truths[lane]) for update in updates for lane, cell in update["rows"][990:]])
 
 
 @pytest.mark.parametrize(

@@ -313,13 +313,16 @@ impl Finish {
         // A focus that is changed between two rounds must not move the bounds of the groups that are shown anyway. And the
         // rows in view were picked from those that are sent.
         let firsts = in_view.firsts_of(unnamed, count, confidence);
-        for first in firsts.into_iter().chain([unnamed]).rev().filter(|&it| it < shown.len()) {
-            let anyway = &shown[..first];
+        let lasts =
+            in_view.lasts_of(unnamed, count, confidence).into_iter().map(|last| unnamed - last..unnamed);
+        let bands = lasts.chain(firsts.into_iter().chain([unnamed]).map(|first| 0..first));
+        for band in bands.rev().filter(|it| it.len() < shown.len()) {
+            let anyway = &shown[band.clone()];
             let theirs = luck::confidences(&view, estimator, anyway, (anyway, &passing), confidence)?;
             for (confidence, group) in confidences[shown.len()..].iter_mut().zip(&largest) {
                 *confidence = anyway.iter().position(|it| it == group).map_or(*confidence, |at| theirs[at]);
             }
-            confidences[..first].copy_from_slice(&theirs);
+            confidences[band].copy_from_slice(&theirs);
         }
 
         let ambiguous = {

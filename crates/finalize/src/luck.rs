@@ -99,6 +99,14 @@ impl InView {
         counts.take_while(|&count| count < rows).collect()
     }
 
+    /// The same of the last rows, which are as unlucky if all are sent. A terminal is left showing those.
+    pub(crate) fn lasts_of(self, rows: usize, groups: usize, confidence: f64) -> Vec<usize> {
+        let mut counts = self.firsts_of(rows, groups, confidence);
+        let firsts = counts.last().copied().unwrap_or(0);
+        counts.retain(|count| rows == groups && firsts + count <= rows);
+        counts
+    }
+
     /// How much less often every interval may miss, among so many rows.
     pub(crate) fn odds(self, rows: usize) -> f64 {
         match self {

@@ -56,7 +56,8 @@ impl Context {
     ) -> Planned<Answer> {
         let mut relation = Rc::new(self).run(plan)?.ordered()?;
         let (groups, shown) = (relation.rows(), relation.rows().min(asked.max_rows));
-        relation.note_in_view(&asked.in_view.firsts_of(shown, groups, asked.confidence), shown)?;
+        let lasts = asked.in_view.lasts_of(shown, groups, asked.confidence);
+        relation.note_in_view(&asked.in_view.firsts_of(shown, groups, asked.confidence), &lasts, shown)?;
         let largest = relation.largest(asked.largest.count())?;
         let rows = (0..shown).chain(largest.iter().map(|&row| row as usize)).collect_vec();
         let confidences = rows.iter().map(|&row| confidence(&relation, row)).collect_vec();

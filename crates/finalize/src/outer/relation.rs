@@ -388,8 +388,11 @@ impl Relation {
         Ok(())
     }
 
-    /// Notes that so many of its ordered rows are `sent`, of which any of these `firsts` may be all that are seen.
-    pub fn note_in_view(&mut self, firsts: &[usize], sent: usize) -> Planned<()> {
+    /// Notes that so many of its ordered rows are `sent`, of which any of these `firsts` or `lasts` may be all that are seen.
+    pub fn note_in_view(&mut self, firsts: &[usize], lasts: &[usize], sent: usize) -> Planned<()> {
+        for (end, start) in [&[0], lasts].concat().into_iter().map(|last| sent - last).tuple_windows() {
+            self.note_shown(start..sent, start..end)?;
+        }
         let mut bands = [&[0], firsts, &[sent]].concat().into_iter().tuple_windows();
         bands.try_for_each(|(start, end)| self.note_shown(0..end, start..end))
     }
