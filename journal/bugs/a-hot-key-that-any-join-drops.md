@@ -1,6 +1,6 @@
 # A hot key was paired before another join dropped it
 
-**Found by.** Model testers of [the earlier fixes](h24-four-more-ways-to-drop-a-hot-key.md) (W41, W42).
+**Found by.** Model testers of [the earlier fixes](h24-four-more-ways-to-drop-a-hot-key.md) (W41, W42), and of the first form of this one (AF11).
 
 **How it showed.** A join listed 10¹⁰ pairs of one key, and a later join dropped them all. Each rule that recognised one such shape had another side.
 
@@ -10,6 +10,7 @@
 
 - On the exact-only path, a join that lists over 32 for each row that it takes, and 8 million besides, ends the attempt (`exact/physical/pairs.rs`). The next begins with a full semi-join
   reduction (`sql/reduction.rs`), after which no order of the joins lists a pair in vain. It follows inner, semi, anti and mark joins, and tests of a left join's right side. Up to two comparisons between two tables count too, by [a sort](an-exists-tried-every-pair.md).
+- It also follows a key from the optional side of an outer join, if that is NULL in a padded row and a later join drops those. Both sides of a full join lose the keys whose pairs all fail the test above it.
 - A query with estimates goes there once a step has dropped 16 million rows more than is allowed for those that it kept and that were read (`execute/waste.rs`).
 - A reduction may compute a key for a row that the query drops first. If that fails, the next attempt uses only plain keys. If it lacks memory or disk, the joins run as they are.
 

@@ -24,6 +24,9 @@ DROPPED = {
     "nested_join": "a LEFT JOIN ({b} JOIN c ON b.k = c.k AND b.id <> c.odd) ON a.j = b.k",
     "inequality": "a JOIN {b} ON a.k = b.k JOIN c ON c.id = b.id // 2 AND c.odd <= b.k",
     "no_key": "a JOIN {b} ON a.k = b.k JOIN (SELECT * FROM c WHERE id < 30) c ON c.odd < b.k",
+    "AF11_inner": "a LEFT JOIN {b} ON a.k = b.k JOIN c ON c.odd = b.id + 2",
+    "AF11_chain": "a LEFT JOIN {b} ON a.k = b.k LEFT JOIN c ON c.odd = b.id WHERE c.id >= 0",
+    "AF11_in": "a LEFT JOIN {b} ON a.k = b.k WHERE b.id IN (SELECT odd FROM c)",
     "limit": "a JOIN {b} ON a.k = b.k LEFT JOIN (SELECT k FROM c ORDER BY id LIMIT 99999) c ON c.k = b.k WHERE c.k IS NULL",
 }
 
@@ -36,6 +39,11 @@ def test_a_hot_key_that_any_join_drops_is_not_paired(cluster, how, without):
         sql.format(b="(FROM b WHERE k > 0) b").replace("JOIN a x", "JOIN (FROM a WHERE rare > 0) x")
     )
     assert_same(cluster.sql(sql.format(b="b"), without=without, seconds=60), wanted.fetchall())
+
+
+def test_AF11_a_full_join_does_not_pair_a_hot_key_only_to_drop_it(cluster):
+    sql = "SELECT COUNT(*) FROM a FULL JOIN b ON a.k = b.k WHERE a.id IS NULL OR b.id IS NULL OR b.s = 'x'"
+    assert cluster.sql(sql, seconds=60) == [[300_001]]
 
 
 def test_a_hot_key_is_not_paired_below_a_grouping_whose_join_drops_it(cluster):

@@ -12,6 +12,8 @@
 //! and likewise for `b` and `c`. Each such test takes linear time. The joins themselves stay, so a test may keep any row, and must
 //! drop only those that can make no difference. Every relation is read once for each of the others, which is why no query begins so.
 
+mod full_joins;
+
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -23,6 +25,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::columns::is_strict;
 use super::duplicates::Comparison;
 use super::once::{Once, has, is_unsteady};
 use super::sieves::{Moved, is_fixed, may_fail};
@@ -35,7 +38,9 @@ const MOST_PARTS: usize = 64;
 
 /// The same rows. With [`Moved::All`], a key may be computed for a row that the plan would have dropped before that.
 pub fn fully_reduced(plan: LogicalPlan, moved: Moved) -> Result<LogicalPlan> {
-    Reducer { moved, names: 0 }.reduce(plan)
+    let mut reducer = Reducer { moved, names: 0 };
+    let plan = if moved == Moved::All { reducer.reduce_full_joins(plan)? } else { plan };
+    reducer.reduce(plan)
 }
 
 /// Whether it has a join whose pairs something else could drop.
@@ -149,9 +154,13 @@ impl Region {
     /// The rows of the side that is not `optional` stay without a partner.
     fn add_join(&mut self, join: &Join, mut sides: Vec<Origins>, optional: Option<usize>) -> Origins {
         use JoinType::*;
-        let key = |expr, rows: &LogicalPlan, side: usize| {
-            origin(expr, rows.schema(), &sides[side]).filter(|it| it.kind == Kind::Plain)
+        // If a row loses its partners in an outer join below, its key is NULL, and such a join drops it all the same.
+        let drops_padded = optional.is_none() && join.null_equality == NullEquality::NullEqualsNothing;
+        let counts = |it: &Origin| {
+            it.kind == Kind::Plain || it.kind == Kind::Padded && drops_padded && is_strict(&it.expr)
         };
+        let key =
+            |expr, rows: &LogicalPlan, side: usize| origin(expr, rows.schema(), &sides[side]).filter(counts);
         let keys = join.on.iter().filter_map(|(a, b)| key(a, &join.left, 0).zip(key(b, &join.right, 1)));
         let mut links: Vec<Link> = Vec::new();
         for (a, b) in keys.map(|(a, b)| if optional == Some(0) { (b, a) } else { (a, b) }) {
