@@ -31,3 +31,8 @@ If the replacement is out of reach just then, they still fork.
 **Test.** `test_RF05_*`.
 
 **Cost.** One that sleeps while another is added and their shared catalog is rolled back must be restarted. A start takes half a second more beside a paused coordinator.
+
+## SG01, SG06: the wait for a worker's word
+
+A model tester of that wait found that no query ended with workers over 0.2 s away, since each repeat dropped the late replies. It now waits for the first (test_far_workers.py).
+The export of an empty table asked no worker, and is now refused after 3 s without one (`test_SG06_*`).

@@ -7,7 +7,7 @@
 **Cause.** Silence was taken for a stop, and nobody told the one that was put out. A retirement went by the name alone.
 
 **Fix.** The name is free if its address refuses connections or has another node. A silent worker keeps it until it is away, and the newcomer waits. One that was replaced, and still runs, joins
-again once its successor is away. A new disk ends its name's retirement and joins, in one entry.
+again once its successor is away and holds nothing. Without the second condition, a model tester of this fix saw a paused successor lose its rows' only listing (SG05). A new disk ends its name's retirement and joins, in one entry.
 
 **Test.** tests/defects/test_namesakes.py.
 

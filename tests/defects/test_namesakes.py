@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 
+import pytest
 from harness import BINARY, eventually
 from test_durability import count, data_dir, ids, status
 from test_replacements import worker_flags
@@ -59,3 +60,18 @@ def test_a_new_disk_does_not_inherit_the_retirement_of_a_dead_one(up):
         assert [it["retiring"] for it in status(cluster)["workers"]] == [False] * 3
         eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
         assert count(cluster) == 1000
+
+
+def test_SG05_a_replacement_that_has_rows_keeps_its_name_while_it_is_away(up):
+    cluster = up("--workers 1 --partitions 1 --coordinator-flag=--away-seconds=1")
+    cluster.pause("worker-0")
+    with namesake(cluster) as log:
+        eventually(lambda: '"ready"' in log.read_text(), 30)
+        cluster.resume("worker-0")
+        cluster.load("t", ids(0, 1000))
+        eventually(lambda: not status(cluster)["upkeep"]["away"])
+    eventually(lambda: status(cluster)["upkeep"]["away"], 20)
+    with pytest.raises(AssertionError):
+        eventually(lambda: status(cluster)["workers"][0]["host"] != "extra", 3)
+    with namesake(cluster):
+        assert count(cluster, seconds=30) == 1000

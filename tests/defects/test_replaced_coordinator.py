@@ -113,3 +113,11 @@ def test_RF05_the_old_one_does_not_stop_its_replacement_when_it_wakes_or_is_star
         eventually(lambda: "\nerror: " in cluster.log("coordinator-0"), 20)
         cluster.sql("INSERT INTO t VALUES (1)", url=url)
         assert count(cluster, url) == 2
+
+
+def test_SG06_an_empty_table_is_not_exported_on_no_workers_word(cluster):
+    cluster.http("POST", "/v1/export", {"table": "t"}).read()
+    for name in ("worker-0", "worker-1"):
+        cluster.kill(name)
+    with pytest.raises(Refused, match="no worker answers"):
+        cluster.http("POST", "/v1/export", {"table": "t"})

@@ -111,8 +111,12 @@ impl Coordinator {
             && (is_copy || self.markers(&snapshot).iter().any(|marker| marker.name == worker.name));
         let is_successor = |it: &Worker| it.disk != worker.disk && !it.retiring;
         let is_replaced = snapshot.workers.get(&worker.name).is_some_and(is_successor);
+        // Its copies would be struck out, and it may be only paused.
+        let successor_holds_nothing =
+            || !snapshot.segments().any(|stored| stored.holders.contains(&worker.name));
         Ok(Heeded {
-            is_misplaced: is_misplaced(&snapshot) || is_replaced && self.is_away(&worker.name).await,
+            is_misplaced: is_misplaced(&snapshot)
+                || is_replaced && self.is_away(&worker.name).await && successor_holds_nothing(),
             marks: if is_owed { own } else { Marks::default() },
             are_current: is_copy && is_serving,
         })

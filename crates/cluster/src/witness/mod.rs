@@ -313,7 +313,7 @@ impl Coordinator {
     pub async fn snapshot_to_read(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
         tokio::select! {
             biased;
-            snapshot = self.read_snapshot(may_leave) => snapshot,
+            snapshot = self.read_snapshot(may_leave, false) => snapshot,
             refusal = self.held_up_by_silent_workers(FIRST_LINE_WITHIN), if may_leave => Err(refusal),
         }
     }

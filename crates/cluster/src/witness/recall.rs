@@ -22,6 +22,7 @@ use crate::Coordinator;
 /// A reader asks one worker more than it waits for, so that a slow one costs nothing.
 const RECALLED_FROM: usize = 2;
 const RECALL_WITHIN: Duration = Duration::from_millis(200);
+const CHECK_WITHIN: Duration = Duration::from_secs(3);
 
 /// A snapshot that was taken while no worker answered.
 #[derive(Clone, Copy)]
@@ -31,10 +32,15 @@ pub(crate) struct UncheckedRead {
 }
 
 impl Coordinator {
-    pub(super) async fn read_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+    /// With `awaits_a_worker`, the first reply is waited for however far it has to come.
+    pub(super) async fn read_snapshot(
+        &self,
+        may_leave: bool,
+        awaits_a_worker: bool,
+    ) -> Result<Arc<Snapshot>> {
         let read = || self.catalog.latest_in_a_hurry(!may_leave);
         let asked = Instant::now();
-        let (snapshot, recalled) = tokio::join!(read(), self.recall_marks());
+        let (snapshot, recalled) = tokio::join!(read(), self.recall_marks(awaits_a_worker));
         let mut snapshot = snapshot?;
         let is_news = |marks: &Marks| marks.acknowledged > snapshot.version || !self.bears_out(marks);
         if let Some(news) = recalled.iter().copied().filter(is_news).max_by_key(|marks| marks.acknowledged) {
@@ -52,7 +58,7 @@ impl Coordinator {
         Ok(snapshot)
     }
 
-    async fn recall_marks(&self) -> Vec<Marks> {
+    async fn recall_marks(&self, awaits_a_worker: bool) -> Vec<Marks> {
         let (snapshot, mut recalled) = (self.catalog.known(), Vec::new());
         // One that is retiring is told nothing, but may have the only copies in reach.
         let retiring =
@@ -62,6 +68,9 @@ impl Coordinator {
             if markers.is_empty() { retiring.collect() } else { markers }.into_iter().take(RECALLED_FROM + 1);
         let replies: FuturesUnordered<_> = asked.map(|worker| self.order(worker, RecallMarks)).collect();
         let mut replies = replies.filter_map(|reply| ready(reply.ok())).take(RECALLED_FROM);
+        if awaits_a_worker {
+            recalled.extend(replies.next().await);
+        }
         let recalling = async {
             while let Some(marks) = replies.next().await {
                 recalled.push(marks);
@@ -78,10 +87,20 @@ impl Coordinator {
         is_unchecked.then(|| UncheckedRead { asked, lost_number: self.doubts.lost_number.load(Relaxed) })
     }
 
-    /// Returns once one has. Fails if the log then turns out to have lacked something.
+    /// For a reader that has no way to say that it waits.
+    pub async fn require_checked_read(&self, asked: Instant) -> Result<()> {
+        let Some(read) = self.unchecked_read(asked) else { return Ok(()) };
+        let message =
+            "no worker answers, so this coordinator cannot tell that its catalog is current; try again";
+        timeout(CHECK_WITHIN, self.check_read(read))
+            .await
+            .map_err(|_| Error::transient("catalog_unavailable", message))?
+    }
+
+    /// Returns once a worker has. Fails if the log then turns out to have lacked something.
     pub(crate) async fn check_read(&self, read: UncheckedRead) -> Result<()> {
         while self.unchecked_read(read.asked).is_some() {
-            match self.read_snapshot(false).await {
+            match self.read_snapshot(false, true).await {
                 Err(error) if self.catalog.has_renounced() => return Err(error),
                 _ if self.unchecked_read(read.asked).is_some() => sleep(TRY_AGAIN_AFTER).await,
                 _ => {}

@@ -148,10 +148,15 @@ async fn rows_of(
     table: &str,
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
+    let asked = std::time::Instant::now();
     let ((snapshot, caller), coordinator) = (coordinator.present_for(caller).await?, coordinator.clone());
     caller.require_read(&snapshot.access, table)?;
     let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot).await));
     coordinator.require_fit_to_read(&table).await?;
+    // Any other needs a worker for its rows.
+    if table.segments.iter().next().is_none() {
+        coordinator.require_checked_read(asked).await?;
+    }
     let schema = table.schema.clone();
     let files = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
         let (coordinator, pinned) = (coordinator.clone(), pinned.clone());
