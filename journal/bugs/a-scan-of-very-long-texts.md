@@ -8,7 +8,7 @@
 
 **Fix.** Both scans end a batch at 8 MiB, going by the segment's average row, and a page is copied 8 MiB at a time.
 
-**Test.** `test_W40_*` in `tests/defects/test_spills.py`.
+**Test.** `test_W40_*` in `tests/defects/test_beyond_memory.py`.
 
 **Cost.** A page of over 8 MiB has its checksum computed once for each part.
 

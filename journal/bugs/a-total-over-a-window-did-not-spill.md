@@ -14,7 +14,7 @@ A side of up to 512 KiB is hashed even after a shortage (`exact/physical/fuse.rs
 **The option that lost.** `11828716` made a grouping of a total, and joined that back. It covered only plain totals of rows that are the same when read twice. And a window over a runaway join, which had been refused
 for memory, ran on without bound, since nothing was kept. `54134b9c` removed it. Now the rows count against `--exact-spill`, and a plan that is expected to have over a billion rows, and 32 for each that it reads, is still refused for memory.
 
-**Test.** `tests/defects/test_spills.py`, and `test_an_aggregate_over_whole_partitions_spills` in `test_memory.py`.
+**Test.** `tests/defects/test_beyond_memory.py`, and `test_an_aggregate_over_whole_partitions_spills` in `test_memory.py`.
 
 **Cost.** None at a first attempt. A later one writes each partition of over 4 MiB once more, and the last sorts the rows once for each value that has percentiles.
 

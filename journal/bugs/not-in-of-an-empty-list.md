@@ -8,6 +8,6 @@
 
 **Fix.** In the other cases the subquery's rows and values are counted, the outer rows are tested by those two numbers, and a plain anti join follows (`exact/optimize/join.rs`).
 
-**Test.** `test_AF02_*` in `tests/defects/test_spills.py`.
+**Test.** `test_AF02_*` in `tests/defects/test_beyond_memory.py`.
 
 **Cost.** A large subquery is read twice. So one whose rows could then differ, as under a `LIMIT` or a window, is left as it was.

@@ -8,6 +8,6 @@
 
 **Fix.** It first does without the workers that have far less disk than the others, as it does for memory. A write that finds a disk full is tried in three attempts before anything else is given up.
 
-**Test.** `test_a_query_that_spills_does_without_*` in `tests/defects/test_spills.py`, and a unit test in `exact/src/query.rs`.
+**Test.** `test_a_query_that_spills_does_without_*` in `tests/defects/test_beyond_memory.py`, and a unit test in `exact/src/query.rs`.
 
 **Cost.** A query that no disk has room for makes up to six more attempts.

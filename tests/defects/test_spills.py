@@ -1,97 +1,178 @@
-"""Partitions, groups, subqueries and pages that do not fit in memory."""
+"""A disk damages what a query has spilled to it. A mapped file that has no name is reached through /proc, which takes root."""
 
+import contextlib
+import itertools
+import json
+import os
+import subprocess
+from http.client import IncompleteRead
+from pathlib import Path
+from urllib.request import Request, urlopen
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from harness import assert_same
-from test_liveness import restart, start  # noqa: F401
+from harness import BINARY, assert_same, eventually
+from test_liveness import Query
+from test_security import ask, postgres
 
-# No first attempt has room for this, so the rest of a query that holds it is run as one that must spill.
-TOO_WIDE = """(SELECT MAX(length(w) + n) FROM
-              (SELECT w, COUNT(*) OVER () AS n FROM (SELECT repeat('x', 1000) || id AS w FROM t)))"""
-WHOLE = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+pytestmark = pytest.mark.apart
 
-
-@pytest.fixture(scope="module")
-def cluster(module_up):
-    cluster = module_up("--workers 2 --layout fixed --worker-flag=--memory=512 --coordinator-flag=--memory=512")
-    # Two large partitions, one of them NULL's, among very many small ones.
-    keys = "CASE i % 3 WHEN 0 THEN 9000 WHEN 1 THEN i // 20 END AS k, if(i % 4 = 0, i // 50, nullif(i % 4, 1) * 999) AS tie"
-    values = "if(i % 7 > 1, (hash(i) % 1000)::INT, NULL) AS x, md5(i::TEXT) AS s"
-    cluster.load("t", f"SELECT i AS id, {keys}, {values} FROM range(300000) r(i)", "--shard-key id")
-    return cluster
+ROWS = "SELECT i AS id, (hash(i) % 500000)::BIGINT AS k, (hash(i + 7) % 1000000)::BIGINT AS v FROM range({}) r(i)"
+MOST_DAMAGED = 4
 
 
-@pytest.mark.parametrize(
-    "over, calls",
-    [
-        ("PARTITION BY k", ["SUM(x) FILTER (WHERE id > 9) OVER ({})", "MAX(s) OVER ({})", "COUNT(DISTINCT x) OVER ({})"]),
-        (
-            "PARTITION BY k ORDER BY tie DESC NULLS FIRST",
-            ["PERCENT_RANK() OVER ({})", "RANK() OVER ({})", "CUME_DIST() OVER ({})", "SUM(x) OVER ({})", "LAST_VALUE(tie) OVER ({})"],
-        ),
-        (
-            "ORDER BY id",
-            [
-                "NTILE(7) OVER ({})",
-                "LAG(s) OVER ({})",
-                f"NTH_VALUE(x, 20000 IGNORE NULLS) OVER ({{}} {WHOLE})",
-                f"LAST_VALUE(s) OVER ({{}} {WHOLE})",
-                "NTH_VALUE(x, 5000) OVER ({})",
-                "SUM(x) OVER ({} ROWS BETWEEN 2 PRECEDING AND UNBOUNDED FOLLOWING)",
-            ],
-        ),
-    ],
-    ids=["totals", "ties", "places"],
-)
-def test_a_window_that_spills_gives_the_same_values(cluster, over, calls):
-    items = ", ".join(f"{call.format(over)} AS v{at}" for at, call in enumerate(calls))
-    sums = ", ".join(f"SUM({'ascii' * ('(s)' in call)}(v{at}) * sqrt(id))" for at, call in enumerate(calls))
-    sql = f"{sums} FROM (SELECT id, {items} FROM t)"
-    assert_same(cluster.sql(f"SELECT {TOO_WIDE}, {sql}"), cluster.duckdb.execute(f"SELECT 301006, {sql}").fetchall())
+def flip_bits(file, size):
+    for at in range(size // 2, size // 2 + 800, 104):
+        file.seek(at)
+        byte = file.read(1)[0]
+        file.seek(at)
+        file.write(bytes([byte ^ 1]))
 
 
-def test_rows_that_tie_in_a_windows_order_spill(cluster):
-    rows = "SELECT w, COUNT(*) OVER (ORDER BY id > 9) AS n FROM (SELECT id, repeat('x', 1000) || id AS w FROM t)"
-    assert cluster.sql(f"SELECT MAX(length(w) + n), MIN(n) FROM ({rows})") == [[301006, 10]]
+def cut_short(file, _):
+    file.truncate(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame that slides holds its rows")
-def test_W75_a_long_frame_that_slides_spills(cluster):
-    call = "COUNT(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 300000 FOLLOWING)"
-    rows = f"SELECT w, {call} AS n FROM (SELECT id, repeat('x', 1000) || id AS w FROM t)"
-    assert cluster.sql(f"SELECT MAX(length(w) + n) FROM ({rows})") == [[301001]]
+def scratch_files(node, listing):
+    """Each as a path that leads to it, and its name."""
+    for path in Path(f"/proc/{node['pid']}/{listing}").iterdir():
+        with contextlib.suppress(OSError):
+            name = Path(os.readlink(path))
+            if str(name.parent) == node["data_dir"] and name.name.endswith("(deleted)") or "exact-spill" in name.parts:
+                yield path, name
 
 
-def test_the_percentiles_of_one_large_group_spill(up):
-    cluster = up("--workers 2 --layout fixed --worker-flag=--exact-memory=16 --coordinator-flag=--exact-memory=16")
-    values = "nullif(hash(i) % 10000000000, 7)::DECIMAL(20, 2) AS x, if(i < 100, i % 30, NULL) AS k"
-    cluster.load("t", f"SELECT i AS id, {values} FROM range(2400000) r(i)", "--shard-key id")
-    calls = "MEDIAN(x), quantile_disc(x, 0.3), quantile_cont(x, 0), quantile_cont(x, 1), quantile_disc(x, -0.01)"
-    cluster.check(f"SELECT k, {calls}, MEDIAN(id) FILTER (WHERE id % 1000 < 3), COUNT(*) FROM t GROUP BY k", without=["estimates"])
+def check_under_damage(cluster, node, listing, damage, sql, **fields):
+    query, damaged = Query(cluster, sql, **fields), set()
+    while len(damaged) < MOST_DAMAGED and not query.ended.wait(0.002):
+        for path, name in itertools.islice(scratch_files(cluster.nodes[node], listing), 50):
+            with contextlib.suppress(OSError), open(path, "r+b", 0) as file:
+                if name not in damaged and len(damaged) < MOST_DAMAGED and (size := os.fstat(file.fileno()).st_size) > 4000:
+                    damage(file, size)
+                    damaged.add(name)
+    assert query.outcome(120) == "exact" and damaged and cluster.alive(node)
+    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql).fetchall())
 
 
-def test_a_query_that_spills_does_without_the_one_worker_that_has_no_disk_for_it(start):  # noqa: F811
-    cluster = start("--workers 3 --layout fixed --worker-flag=--exact-memory=16 --coordinator-flag=--exact-memory=16 --coordinator-flag=--exact-spill=1")
-    cluster.load("t", "SELECT i AS id FROM range(900000) r(i)", "--shard-key id")
-    cluster.variables["BALLPARK_EXACT_SPILL"] = "1"
-    restart(cluster, "worker-0")
-    rows = "SELECT RANK() OVER (PARTITION BY id % 1000 ORDER BY w) AS n FROM (SELECT id, id || repeat('x', 200) AS w FROM t)"
-    assert cluster.sql(f"SELECT MAX(n) FROM ({rows})") == [[900]]
+@pytest.mark.parametrize("damage", [flip_bits, cut_short])
+def test_a_damaged_spill_of_a_shuffle_changes_no_answer(up, damage):
+    cluster = up("--workers 2 --partitions 4 --layout fixed --worker-flag=--threads=2 --worker-flag=--shuffle-memory=0")
+    cluster.load("a", ROWS.format(1_500_000), "--shard-key id")
+    cluster.load("b", ROWS.format(1_000_000), "--shard-key id")
+    without = ["cached_lookups", "sought_lookups", "gathered_lookups", "partitioned_lookups"]
+    sql = "SELECT SUM(GREATEST(a.v, b.v)) FROM a JOIN b ON a.k = b.k"
+    check_under_damage(cluster, "worker-0", "map_files", damage, sql, without=without, max_step=0.05)
 
 
-def test_AF02_a_not_in_keeps_no_rows_in_memory_whatever_its_subquery_holds(cluster):
-    wide = "(SELECT nullif(id, 5) || repeat('x', 1000) AS w FROM t)"
-    among = "SELECT nullif(id, 1) || repeat('x', 1000) FROM t WHERE"
-    for test, count in [("id < 0", 300_000), ("id < 3", 0), ("id > 250000", 250_000)]:
-        assert cluster.sql(f"SELECT COUNT(*) FROM {wide} WHERE w NOT IN ({among} {test})", without=["estimates"]) == [[count]]
+def test_a_damaged_spill_of_a_sort_changes_no_answer(up):
+    cluster = up("--workers 2 --partitions 4 --layout fixed --worker-flag=--threads=2 --worker-flag=--exact-memory=32")
+    cluster.load("a", ROWS.format(3_000_000), "--shard-key id")
+    sql = "SELECT SUM(v * n), SUM(id) FROM (SELECT id, v, ROW_NUMBER() OVER (PARTITION BY k % 4 ORDER BY v, id) AS n FROM a)"
+    check_under_damage(cluster, "worker-0", "fd", flip_bits, sql)
 
 
-def test_W40_a_scan_of_very_long_texts_keeps_within_a_workers_memory(start):  # noqa: F811
-    cluster = start("--workers 1 --layout fixed --worker-flag=--threads=4")
-    for first in range(0, 1536, 256):
-        cluster.load("p", f"SELECT repeat(md5(i::TEXT), 7000) AS s FROM range({first}, {first + 256}) r(i)")
-    cluster.variables["BALLPARK_MEMORY"] = "384"
-    restart(cluster, "worker-0")
-    for without in [[], ["estimates"]]:
-        assert cluster.sql("SELECT AVG(length(s)) FROM p", without=without) == [[224_000]]
-    assert cluster.sql("SELECT length(MAX(s)) FROM p") == [[224_000]]
-    assert cluster.peak["worker-0"] <= 384
+@pytest.mark.usefixtures("five_cores")
+def test_damage_to_rows_that_a_coordinator_is_gathering_changes_no_answer(up):
+    cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=1024")
+    cluster.load("a", ROWS.format(4_000_000), "--shard-key id")
+    sql = "WITH c AS (SELECT id, v, random() AS r FROM a) SELECT SUM(id) FROM c WHERE r < 2 UNION ALL SELECT SUM(v) FROM c"
+    check_under_damage(cluster, "coordinator-0", "fd", flip_bits, sql)
+
+
+LARGE = "SELECT i AS id, IF(i % 9 = 0, NULL, repeat('t', i % 40) || i) AS text FROM range(1500000) r(i)"
+
+
+def over_json(cluster, sql, meanwhile):
+    reply = cluster.http("POST", "/v1/query", {"sql": sql}, timeout=120)
+    while b'"exact"' not in (line := reply.readline(2000)):
+        assert line
+    meanwhile()
+    return [tuple(row) for row in json.loads(line + reply.readline())["rows"]]
+
+
+def over_arrow(cluster, sql, meanwhile):
+    headers = {"Authorization": f"Bearer {cluster.token}", "Accept": "application/vnd.ballpark.arrow"}
+    reply = urlopen(Request(cluster.urls[0] + "/v1/query", json.dumps({"sql": sql}).encode(), headers), timeout=120)
+    while json.loads(reply.readline())["state"] != "exact":
+        pa.ipc.open_stream(reply).read_all()
+    meanwhile()
+    return tuples(pa.ipc.open_stream(reply.read()).read_all())
+
+
+def by_export(cluster, sql, meanwhile):
+    reply = cluster.http("POST", "/v1/export", {"sql": sql}, timeout=120)
+    meanwhile()
+    return tuples(pq.read_table(pa.BufferReader(reply.read())))
+
+
+def by_cursor(cluster, sql, meanwhile):
+    with postgres(cluster, cluster.token, autocommit=False) as db:
+        db.execute(f"DECLARE c CURSOR FOR {sql}")
+        first = db.execute("FETCH 3 FROM c").fetchall()
+        meanwhile()
+        return first + db.execute("FETCH ALL FROM c").fetchall()
+
+
+def tuples(table):
+    return list(zip(*(column.to_pylist() for column in table.columns)))
+
+
+def flip_last_bits(file, size):
+    flip_bits(file, 2 * size - 2000)
+
+
+@pytest.mark.parametrize("read", [over_json, over_arrow, by_export, by_cursor])
+@pytest.mark.usefixtures("five_cores")
+def test_damage_to_a_large_answer_while_it_is_sent_changes_no_answer(up, read):
+    """The coordinator sends its files as fast as its client reads. The answer may break off, but is never another."""
+    cluster = up("--workers 1 --layout fixed --coordinator-flag=--memory=1024")
+    cluster.load("a", LARGE, "--shard-key id")
+    sql, damaged = "SELECT id, text FROM a", []
+    wanted = set(cluster.duckdb.execute(sql).fetchall())
+
+    def is_right(rows):
+        return len(rows) == len(wanted) and set(rows) == wanted
+
+    def to_files(damage, place):
+        """`place` picks the numbers, the views of the texts or their bytes, by the size of the file."""
+        paths = [path for path, _ in scratch_files(cluster.nodes["coordinator-0"], "map_files")]
+        with open(path := sorted(paths, key=os.path.getsize)[place], "r+b", 0) as file:
+            damage(file, os.path.getsize(path))
+        damaged.append(path)
+
+    assert is_right(read(cluster, sql, lambda: None))
+    for damage, place in [(flip_last_bits, 0), (flip_last_bits, 1), (flip_last_bits, 2), (cut_short, 2)]:
+        eventually(lambda: not list(scratch_files(cluster.nodes["coordinator-0"], "map_files")))
+        with contextlib.suppress(OSError, IncompleteRead, json.JSONDecodeError, psycopg.Error):
+            assert is_right(read(cluster, sql, lambda: to_files(damage, place)))
+    assert len(damaged) == 4 and cluster.alive("coordinator-0")
+
+
+def test_damage_to_the_copy_of_a_pipe_is_not_loaded(up, tmp_path):
+    cluster = up("--workers 1 --layout fixed")
+    (scratch := tmp_path / "scratch").mkdir()
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token, "TMPDIR": str(scratch)}
+    text = b"n\n" + b"2222\n" * 1_000_000
+    with subprocess.Popen([BINARY, "load", "t", "-"], stdin=subprocess.PIPE, stderr=subprocess.PIPE, env=variables) as load:
+        # When this returns, all but the last megabyte or so is in the copy.
+        load.stdin.write(text)
+        (copy,) = [path for path in Path(f"/proc/{load.pid}/fd").iterdir() if Path(os.readlink(path)).parent == scratch]
+        with open(copy, "r+b", 0) as file:
+            file.seek(1_000_002)
+            file.write(b"3")
+        assert b"damaged" in load.communicate(timeout=120)[1] and load.returncode
+    assert cluster.sql("SHOW TABLES") == []
+
+
+def test_a_damaged_line_does_not_put_other_words_in_the_history(up):
+    cluster = up("--workers 1 --layout fixed")
+    for number in (1000, 2000):
+        cluster.sql(f"SELECT {number}")
+    file = Path(cluster.nodes["coordinator-0"]["data_dir"]) / "history/open"
+    eventually(lambda: file.exists() and b"SELECT 2000" in file.read_bytes())
+    earlier = file.read_bytes().splitlines()[-1].split(b"\t")[0].replace(b"SELECT 2000", b"SELECT 4000")
+    file.write_bytes(file.read_bytes().replace(b"SELECT 1000", b"SELECT 3000") + b"\n" + earlier)
+    sql = "SELECT statement FROM query_history WHERE statement LIKE 'SELECT _000' ORDER BY 1"
+    assert eventually(lambda: not isinstance(rows := ask(cluster, sql), str) and rows) == [["SELECT 2000"], ["SELECT 4000"]]
