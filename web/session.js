@@ -38,18 +38,28 @@ export function wireSession(onSignIn) {
   byId('single-sign-on').onclick = () => {
     // A link that was opened is opened again afterwards.
     sessionStorage.setItem('link', location.hash);
-    location.assign(`sign-in?${new URLSearchParams({ console: location.origin + location.pathname })}`);
+    const asked = new URLSearchParams({ console: location.origin + location.pathname, split: true });
+    location.assign(`sign-in?${asked}`);
   };
 }
 
 const SWAP =
   'This link would sign you in as somebody else, who could then see what you run and save. Follow it?';
 
+/** The browser's history keeps the address. So a session's signature comes in a cookie, which is good once. */
+function signedSession(link) {
+  const start = `${link.get('signature_in')}=`;
+  const cookie = document.cookie.split('; ').find((it) => it.startsWith(start));
+  if (!cookie || !start.startsWith('ballpark_sign_in_')) return '';
+  document.cookie = `${start}; Max-Age=0`;
+  return `${link.get('token')}.${cookie.slice(start.length)}`;
+}
+
 /** Takes a token or a refusal out of the address, where it must not stay. Anybody can write such an address. */
 export function takeFromAddress() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (!link.has('token') && !link.has('refusal')) return;
-  const token = link.get('token') ?? '';
+  const token = link.has('signature_in') ? signedSession(link) : (link.get('token') ?? '');
   const isBackFromProvider = sessionStorage.getItem('link') !== null;
   if (isBackFromProvider) refusal = link.get('refusal') ?? '';
   if (isBackFromProvider || !api.token() || (token && (token === api.token() || confirm(SWAP)))) {

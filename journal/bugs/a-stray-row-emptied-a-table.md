@@ -52,3 +52,6 @@ Undoing the load of a confirmed day takes back the confirmation (PE03).
 | PE05: a restored table lost its pace | A backup had only the last day | It has the earlier ones, and a restore goes over them |
 
 A daily table that turns monthly needs three confirmations. Such an undo reads the time column once for each expiry, and a restore takes up to 32 more statements for a table with a retention.
+
+**And a model tester of the core.** RF06: an expiry that an undo overtook still counted from the undone day, since a held stray kept the newest day the same. It now commits only if the reckoning still reaches its day.
+RF08: the second of two undos did not know that the first had counted an expiry anew from its own load's day. It now replays whenever an expiry and then an undo have followed its load.

@@ -39,3 +39,6 @@ A tester who did not write it ran the case of the last ten seconds again on real
 
 A second engineer, who did not write it, restarted every node two hours ahead, 400 days behind and two years ahead, set the clocks right, and then eight years ahead. All
 101 rows stayed. A jump that lasts a day was not tried.
+
+**RF01**, found by a model tester of the core. One machine's wrong clock was believed while the other two were silent, since the median was of those that answered. A silent host now counts as behind.
+So no retention runs while half of the hosts are down and not retired. `test_RF01_*` in tests/defects/test_paces.py shows it.

@@ -1,6 +1,6 @@
 # Rights that were judged too early, or in one place only
 
-PE06, PE07, PE13 and OF05 were found by model testers of rights and of the operator's tools. The rest were their leads, and W31 and W33.
+Those with PE and OF were found by model testers of rights and of the operator's tools. The rest were their leads, and W31 and W33.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -12,6 +12,10 @@ PE06, PE07, PE13 and OF05 were found by model testers of rights and of the opera
 | A failing UserInfo lifted a group's limit | Unknown groups counted as none | That is refused if any group has a stricter limit. A 429 fails the sign-in. |
 | Two tabs that signed in at once both failed | One cookie | One for each sign-in |
 | Renaming a closed table put it under an admin's view of an open one | Such a view lends whatever bears its names | The renaming is refused until the name is as closed |
+| OF06, OF07: a table's export outlasted a REVOKE, and a load or a COMMIT its user's being shut out | They were judged at their start | Each piece of the file, and each commit, asks again |
+| OF11: replacing every token revoked none elsewhere | It looked like a file that was lost | Only one with no admin is taken for that |
+| OF12: sessions came back when sign-in was turned on again | No flags counted as no change | It is one, once no coordinator has a provider |
+| OF13: the browser's history had the whole session | It came in the address | Its signature comes in a cookie, which the console removes |
 | W31, W33: somebody who left a group kept it until they signed in again | The provider was asked only then | It is asked every five minutes with the refresh token, which stays in one coordinator's memory |
 
 **What is left.** A provider answers `invalid_grant` alike for a disabled user and for one who has logged out of it or whose refresh token has expired. Taking that for a loss would end

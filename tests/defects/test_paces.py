@@ -1,7 +1,11 @@
 """What a retention takes for a table's usual pace, and what for a jump."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from harness import eventually
+from test_operations import give_clock
 from test_retention import ids, jump
 
 SMALL = "--workers 1 --partitions 1"
@@ -186,3 +190,59 @@ def test_OF01_nor_are_two_confirmed_pauses(up):
         confirm(cluster)
     load(cluster, [105, 136])
     assert_held(cluster, range(100, 106))
+
+
+def test_RF08_undoing_two_loads_brings_back_all_that_expired_because_of_them(up):
+    cluster = up(SMALL)
+    load(cluster, range(1, 9))
+    for day in 14, 15:
+        load(cluster, [day], f"--load-id {day}")
+    retain(cluster, 7)
+    eventually(lambda: ids(cluster, "t") == [8, 14, 15])
+    for day in 15, 14:
+        cluster.run("undo", "t", day)
+    assert ids(cluster, "t") == [*range(1, 9)]
+
+
+def await_a_pass(cluster):
+    """Tables have their turns by name, so `t` has had its own."""
+    cluster.load("u", "SELECT i AS id, DATE '2020-01-01' + i::INT AS day FROM range(9) t(i)", "--time-column day")
+    cluster.sql("ALTER TABLE u SET (retention = '7 days')")
+    eventually(lambda: ids(cluster, "u")[0] == 1)
+
+
+def test_RF06_an_expiry_that_an_undo_overtakes_deletes_nothing(up):
+    cluster = up("--workers 2 --partitions 1")
+    load(cluster, [*range(1, 31), 700])
+    retain(cluster, 30)
+    eventually(lambda: jump(cluster, "t"))
+    load(cluster, range(31, 91), "--load-id mistake")
+    # The pause makes the expiry last, as a large table would.
+    cluster.pause("worker-1")
+    eventually(lambda: jump(cluster, "t")["from"] == "2020-03-31")
+    with ThreadPoolExecutor() as pool:
+        undoing = pool.submit(cluster.run, "undo", "t", "mistake", check=False)
+        eventually(lambda: undoing.done() or jump(cluster, "t")["from"] == "2020-01-31")
+        cluster.resume("worker-1")
+    await_a_pass(cluster)
+    assert ids(cluster, "t") == [*range(1, 31), 700]
+
+
+def test_RF01_one_machines_clock_is_not_believed_while_the_others_are_silent(up):
+    cluster, others = up("--workers 3 --partitions 1"), ["worker-1", "worker-2"]
+    cluster.load("t", "SELECT i AS id, current_date + i::INT AS day FROM range(-20, 365) t(i)", "--time-column day")
+    for name in (wrong := ["coordinator-0", "worker-0"]):
+        eventually((clock := cluster.dir / f"data/{name}/clock").exists)
+        clock.unlink()
+    give_clock(cluster, wrong, "+400d")
+    retain(cluster, 30)
+    await_a_pass(cluster)
+    for name in others:
+        cluster.pause(name)
+    # A pass that does nothing leaves no sign.
+    time.sleep(9)
+    for name in others:
+        cluster.resume(name)
+    cluster.sql("DROP TABLE u")
+    await_a_pass(cluster)
+    assert len(ids(cluster, "t")) == 385

@@ -1,12 +1,16 @@
 """Revocations and sign-ins where coordinators differ, or come and go."""
 
+import http.client
 import json
 import shutil
 import threading
 import time
 
+import psycopg
+import pyarrow as pa
 import pytest
 from harness import Refused, eventually
+from playwright.sync_api import sync_playwright
 from sources import answer
 from test_present_rights import company, issue, may, provider, visit, with_payroll  # noqa: F401
 
@@ -199,3 +203,83 @@ def test_OF05_a_session_that_has_ended_stays_so(company):
     plain, of_hr = sign_in("staff"), sign_in("staff", "hr")
     assert sign_in("staff")
     assert [is_served(cluster, it) for it in (sign_in("staff", "hr"), plain, of_hr)] == [True, True, False]
+
+
+def test_OF06_a_revoke_ends_the_export_of_a_table(up):
+    cluster = with_payroll(up)
+    ada = issue(cluster, "ada", "reader", "hr")
+    cluster.pause("worker-0")
+    with cluster.http("POST", "/v1/export", {"table": "payroll"}, ada) as reply:
+        # It is committed, though it cannot be acknowledged until the worker is back.
+        next(revoking := cluster.updates("REVOKE SELECT ON payroll FROM hr"))
+        cluster.resume("worker-0")
+        pytest.raises(http.client.IncompleteRead, reply.read)
+    assert list(revoking)[-1]["state"] == "exact"
+    asked = "SELECT outcome FROM query_history WHERE action = 'export'"
+    assert eventually(lambda: answer(cluster, asked)) == [["forbidden"]]
+
+
+@pytest.mark.parametrize("how", ["shut_out", "revoked"])
+def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t (id BIGINT)")
+    token, rows = cluster.issue("bo", "loader"), pa.record_batch({"id": [1]})
+
+    def body():
+        yield rows.schema.serialize().to_pybytes()
+        eventually(lambda: '"load"' in (cluster.dir / "data/coordinator-0/history.begun").read_text())
+        cluster.sql(f"ALTER USER bo SET max_queries = {0 if how == 'shut_out' else 9}")
+        if how == "revoked":
+            delete_line(cluster.dir / "credentials/tokens", "bo")
+        yield rows.serialize().to_pybytes() + b"\xff" * 4 + bytes(4)
+
+    with psycopg.connect(cluster.urls[0].replace("http://", f"postgres://any:{token}@")) as db:
+        db.execute("CREATE TABLE made AS SELECT 1 AS id")
+        (cluster.dir / "data/coordinator-0/history.begun").touch()
+        pytest.raises(Refused, cluster.http, "POST", "/v1/tables/t/load", body(), token)
+        pytest.raises(psycopg.Error, db.commit)
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[0]]
+
+
+def test_OF11_tokens_that_are_all_replaced_end_at_every_coordinator(two_files):
+    cluster, file, lou = two_files
+    file.unlink()
+    cluster.run("token", "root", "--role", "admin", "--file", file)
+    eventually(lambda: not is_served(cluster, lou), 20)
+
+
+def test_OF12_turning_sign_in_off_and_on_signs_everybody_out(company_of_two):
+    cluster, sign_in = company_of_two
+    session, manifest = sign_in("staff"), cluster.dir / "cluster.json"
+    cluster.manage("down")
+    described = json.loads(with_provider := manifest.read_text())
+    for node in described["nodes"]:
+        node["flags"] = [flag for flag in node["flags"] if "--oidc" not in flag]
+    manifest.write_text(json.dumps(described))
+    cluster.manage("up")
+    eventually(
+        lambda: "no coordinator has a provider" in cluster.log("coordinator-0") + cluster.log("coordinator-1"), 20
+    )
+    cluster.manage("down")
+    manifest.write_text(with_provider)
+    cluster.manage("up")
+    assert is_served(cluster, sign_in("staff")) and not is_served(cluster, session)
+
+
+def test_OF13_the_browsers_history_signs_nobody_in(company):
+    cluster, sign_in = company
+    assert sign_in("staff", "hr")
+    with (
+        sync_playwright() as playwright,
+        playwright.chromium.launch(executable_path=shutil.which("chromium")) as chromium,
+    ):
+        browser, visited = chromium.new_context(), []
+        browser.route(lambda url: not url.startswith("http://127.0.0.1:"), lambda route: route.abort())
+        browser.on("response", lambda response: visited.append(response.headers.get("location", "")))
+        (page := browser.new_page()).goto(cluster.urls[0])
+        page.get_by_text("Use your company account").click()
+        page.locator("input[name=sub]").last.fill("eve")
+        page.keyboard.press("Enter")
+        assert "eve" in page.wait_for_selector("#me:not(:empty)").text_content()
+        (page := browser.new_page()).goto(f"{cluster.urls[0]}/{next(it for it in visited if '#token' in it)}")
+        assert page.wait_for_selector("#me:not(:empty), dialog[open]").get_attribute("id") == "sign-in"

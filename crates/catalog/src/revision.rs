@@ -101,6 +101,9 @@ pub struct Correction {
     /// The retention that it carries out, which the table must still have. Only the rules need it.
     #[serde(skip)]
     pub retention: Option<String>,
+    /// The same of the day that it counts back from.
+    #[serde(skip)]
+    pub counted_from: Option<i64>,
 }
 
 /// A load or a correction, or both in one step, as an undo needs to know it.
@@ -252,6 +255,7 @@ impl Correction {
             publication: None,
             deletions: Vec::new(),
             retention: None,
+            counted_from: None,
         }
     }
 
@@ -261,7 +265,8 @@ impl Correction {
         let table = now.tables.values().find(|table| table.id == self.table_id).ok_or_else(dropped)?;
         let removed: HashSet<_> = self.removed.iter().collect();
         let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
-        let has_lapsed = self.retention.is_some() && self.retention != table.retention;
+        let has_lapsed = self.retention.is_some() && self.retention != table.retention
+            || self.counted_from.is_some_and(|day| !now.may_count_from(table.id, day));
         // Once a load has left the history, a correction that matches no rows is no longer recorded for the sake of its undo.
         let undone = self.undone_load.as_ref().and_then(|id| history.receipt(&table.name, id));
         let is_late = undone.is_some_and(|load| load.version <= history.oldest());
@@ -285,6 +290,11 @@ impl Correction {
 }
 
 impl Snapshot {
+    /// An undo or an admin may put a table's reckoning back while an expiry is under way.
+    pub fn may_count_from(&self, table_id: u64, day: i64) -> bool {
+        self.reckonings.get(&table_id).is_some_and(|reckoning| day <= reckoning.day)
+    }
+
     pub fn require_unused(&self, name: &str) -> Result<()> {
         let kind = match (self.stored_table(name).is_some(), self.views.contains_key(name)) {
             (false, false) => return Ok(()),

@@ -125,7 +125,7 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 }
 
 impl Coordinator {
-    /// A time that this coordinator, and most of the hosts that answer, have reached. `None` if none answers.
+    /// A time that this coordinator, and most of the hosts, have reached. `None` unless most answer, since the others may be behind.
     pub(crate) async fn cautious_time(&self) -> Option<Duration> {
         let snapshot = self.catalog.known();
         let workers = snapshot.one_on_each_host(0, |worker| !self.peers.is_silent(&worker.address));
@@ -133,8 +133,8 @@ impl Coordinator {
         let asked = asked.map(|worker| timeout(ANSWER_WITHIN, self.peers.call(&worker.address, &AskTime)));
         let times =
             join_all(asked.collect_vec()).await.into_iter().flatten().flatten().sorted().collect_vec();
-        let own = self.clock.read();
-        Some(own.min(times[times.len().checked_sub(1)? / 2]))
+        let hosts = snapshot.one_on_each_host(0, |_| true).take(HOSTS_ASKED).count();
+        Some(self.clock.read().min(*times.iter().nth_back(hosts / 2)?))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Catalog, Settings, Signer};
@@ -65,6 +66,7 @@ pub struct Coordinator {
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
     pub(crate) history: Duration,
     pub(crate) allow_one_host: bool,
+    pub(crate) has_no_provider: AtomicBool,
     pub(crate) allowances: access::Allowances,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) clock: KeptClock,
@@ -116,6 +118,7 @@ impl Coordinator {
             peers,
             history: *history,
             allow_one_host: *allow_one_host,
+            has_no_provider: AtomicBool::new(false),
             allowances: access::Allowances::default(),
             arrivals: membership::Arrivals::default(),
             clock: KeptClock::open(dir),
@@ -152,6 +155,7 @@ impl Coordinator {
         router = upkeep::routes(router, self);
         router = projection::routes(router, self);
         router = query::coordinator_routes(router, self);
+        router = access::routes(router, self);
         router = history::routes(router, self);
         let ended = tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,

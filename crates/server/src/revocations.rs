@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::gateway::Gateway;
+use crate::tokens::is_an_admins;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// In the coordinator's folder. It has [`Seen::ever`], so that an edit is noticed though it is made while the coordinator is down.
@@ -63,7 +64,7 @@ impl Gateway {
 
     /// Once for each start. Otherwise coordinators whose flags differ would sign everybody out without end.
     pub async fn record_terms(&self) -> Result<()> {
-        let Some(oidc) = &self.oidc else { return Ok(()) };
+        let Some(oidc) = &self.oidc else { return self.coordinator.record_no_provider().await };
         let record = || self.coordinator.record_terms(&oidc.terms);
         self.terms_recorded.get_or_try_init(record).await.copied()
     }
@@ -71,12 +72,15 @@ impl Gateway {
     async fn look_for_revocations(&self, seen: &mut Seen) -> Result<()> {
         let has = self.tokens.rights()?;
         let had = std::mem::replace(&mut seen.at_last_look, has.clone());
-        // A file that is empty, or has been begun again, is an accident that should stay on this machine.
-        if !has.is_empty() && has.is_disjoint(&seen.ever) {
-            seen.ever.clear();
+        // A file that is empty, or has been begun again with no admin, is an accident that should stay on this machine.
+        if !seen.ever.is_empty()
+            && has.is_disjoint(&seen.ever)
+            && !has.iter().any(|right| is_an_admins(right))
+        {
+            return self.record_terms().await;
         }
         // One look may catch a file that is half written.
-        let is_lost = |hash: &&String| !(has.is_empty() || has.contains(*hash) || had.contains(*hash));
+        let is_lost = |hash: &&String| !(has.contains(*hash) || had.contains(*hash));
         let lost = Vec::from_iter(seen.ever.iter().filter(is_lost).cloned());
         seen.ever.extend(has.iter().cloned());
         self.coordinator.record_tokens(&has, &lost).await?;

@@ -71,6 +71,10 @@ fn group_right(hash: &str, group: &str) -> String {
     format!("{hash} in {group}")
 }
 
+pub(crate) fn is_an_admins(right: &str) -> bool {
+    right.ends_with(" as admin")
+}
+
 /// Those of the roles above a reader's, up to this one.
 fn role_rights(hash: &str, highest: Role) -> impl Iterator<Item = (Role, String)> {
     let roles = ROLES.into_iter().skip(1).filter(move |(_, role)| *role <= highest);

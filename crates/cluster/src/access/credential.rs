@@ -44,6 +44,12 @@ impl Caller {
         }
     }
 
+    /// For work that began a while ago: the caller as they are now, unless they have been shut out.
+    pub fn still_welcome(&self, now: &Snapshot) -> Result<Self> {
+        let caller = self.again()?;
+        caller.require_not_shut_out(&now.access).map(|()| caller)
+    }
+
     pub(crate) fn has_rights_of(&self, other: &Self) -> bool {
         let [own, its] = [self, other].map(|it| (it.role, &it.groups, it.needs_prefix, &it.directory));
         own == its

@@ -21,6 +21,7 @@ pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
 pub use self::credential::Credential;
 pub use self::directory::{Directory, TokenUsers};
+pub(crate) use self::people::routes;
 pub(crate) use self::statements::lists_projections;
 pub use self::statements::read as read_setting;
 use crate::Coordinator;

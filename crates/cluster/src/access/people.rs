@@ -1,11 +1,16 @@
 //! Telling the catalog, and so every coordinator, of sign-ins and of revoked tokens.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ballpark_catalog::{Change, Digest, GROUP, People, PeopleChange, SignIn};
 use ballpark_error::Result;
+use ballpark_transport::{Request, Router};
+use serde::{Deserialize, Serialize};
 
+use crate::copies::with;
 use crate::{Caller, Coordinator};
 
 /// Counted from 1970.
@@ -15,6 +20,19 @@ pub(super) fn day_of(since_1970: Duration) -> u64 {
 
 pub(super) fn today() -> u64 {
     day_of(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+/// Whether a coordinator is known to sign nobody in.
+#[derive(Serialize, Deserialize)]
+struct HasNoProvider;
+
+impl Request for HasNoProvider {
+    const METHOD: &'static str = "has_no_provider";
+    type Reply = bool;
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |it, HasNoProvider| async move { Ok(it.has_no_provider.load(Relaxed)) }))
 }
 
 impl Coordinator {
@@ -28,6 +46,22 @@ impl Coordinator {
         if self.catalog.latest().await?.people.terms.is_none_or(|last| last.digest != digest) {
             self.catalog.commit(Change::People(PeopleChange::Terms { digest, day: today() })).await?;
         }
+        Ok(())
+    }
+
+    /// Signs everybody out once no other coordinator has a provider either.
+    pub async fn record_no_provider(&self) -> Result<()> {
+        self.has_no_provider.store(true, Relaxed);
+        if self.catalog.known().people.terms.is_none_or(|last| last.digest == self.digest_of("")) {
+            return Ok(());
+        }
+        for other in self.others() {
+            if self.peers.is_silent(&other) || self.peers.call(&other, &HasNoProvider).await != Ok(true) {
+                return Ok(());
+            }
+        }
+        self.record_terms("").await?;
+        tracing::info!("everybody is signed out, since no coordinator has a provider");
         Ok(())
     }
 

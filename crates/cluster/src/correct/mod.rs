@@ -135,7 +135,9 @@ impl Coordinator {
         // Of the very version that is examined. An undo may land meanwhile, and only a commit finds that out.
         let may_get_rows_back = undo::may_get_rows_back(&history, table);
         drop(history);
-        if besides.expired.as_ref().is_some_and(|(expiry, _)| !expiry.holds_for(table)) {
+        if let Some((expiry, day)) = &besides.expired
+            && !(expiry.holds_for(table) && snapshot.may_count_from(table.id, *day))
+        {
             return Ok(0);
         }
         self.require_hosts(&snapshot)?;
@@ -191,10 +193,11 @@ impl Coordinator {
             publication,
             deletions,
             retention: besides.expired.as_ref().and(table.retention.clone()),
+            counted_from: besides.expired.as_ref().map(|(_, day)| *day),
             ..Correction::of(table)
         };
         let (begun, added) = own.delivery.confirm_patiently().await?;
-        let counted_from = besides.expired.as_ref().map(|(_, day)| *day);
+        let counted_from = correction.counted_from;
         let record = |rewrite| {
             replay::record(rewrite, own.delivery.apart_among(&added), counted_from, may_get_rows_back)
         };

@@ -99,6 +99,9 @@ impl Coordinator {
                 are_stale |= gone.version == load.version;
             }
         }
+        // Another undo may have counted an expiry anew from one of this load's days, which is not recorded.
+        let mut since_an_expiry = revisions[at + 1..].iter().skip_while(|it| counted_from(it).is_none());
+        are_stale |= since_an_expiry.any(|it| it.undone_load.is_some());
         for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
             are_stale = are_stale
                 || self.has_row_of(&self.with_segments(table, &loaded, &now).await, day, &now).await?;

@@ -237,7 +237,9 @@ impl Coordinator {
 
     pub(crate) fn require_writer(&self, writer: Option<&Caller>, table: &str) -> Result<()> {
         let now = self.catalog.known();
-        writer.map_or(Ok(()), |writer| ballpark_sql::require_writable(table, &writer.sight_of(&now, &now)))
+        let Some(writer) = writer.map(|it| it.still_welcome(&now)).transpose()? else { return Ok(()) };
+        writer.require(crate::Role::Loader, "load")?;
+        ballpark_sql::require_writable(table, &writer.sight_of(&now, &now))
     }
 
     /// The key of a staging table may spell the name of a table that an earlier release let be made, with grants of its own.

@@ -29,12 +29,15 @@ impl Run {
                     _ => {}
                 }
                 let Ok(now) = caller.with_own_changes(coordinator.catalog.known()) else { continue };
+                if let Err(refusal) = caller.require_not_shut_out(&now.access) {
+                    return refusal;
+                }
                 let is_judged = have_same_rights(&judged, &now) && caller.has_rights_of(&judged_as);
                 if caller.role != Role::Admin && !is_judged {
                     let sight = caller.sight_of(&snapshot.emptied(), &now);
                     let plan = coordinator.planning(&request, sight, SystemTime::now(), &caller);
                     match coordinator.plan_aside(&caller, plan).await {
-                        Err(refusal) if ["forbidden", "too_many_queries"].contains(&&*refusal.code) => {
+                        Err(refusal) if refusal.code == "forbidden" => {
                             return refusal;
                         }
                         Err(error) if error.is_transient() => continue,

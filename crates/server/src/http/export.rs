@@ -116,8 +116,10 @@ pub async fn export(
             let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;
             let mut audit = gateway.audit(&caller, "export", &table);
             let rows = rows_of(&gateway.coordinator, &table, &caller).await;
+            let require_reader = guard(gateway.coordinator.clone(), caller.clone(), table);
             let file =
                 rows.and_then(|rows| parquet(rows, &caller)).inspect_err(|error| audit.refused(error))?;
+            let file = file.map(move |bytes| require_reader().and(bytes));
             return Ok(reply(audit.of_stream(file), is_behind));
         }
         Export::Sql(sql) if changes_tables(&sql) => {
@@ -141,6 +143,16 @@ fn reply(file: impl Stream<Item = Result<Bytes>> + Send + 'static, is_history_be
         reply.headers_mut().insert(Export::NOTICE, HeaderValue::from_static(HISTORY_IS_BEHIND));
     }
     reply
+}
+
+/// What it returns fails once the caller may no longer read the table, whatever that is called by then.
+fn guard(coordinator: Arc<Coordinator>, caller: Caller, name: String) -> impl Fn() -> Result<()> {
+    let id = coordinator.catalog.known().tables.get(&name).map(|table| table.id);
+    move || {
+        let now = coordinator.catalog.known();
+        let name = now.tables.values().find(|it| Some(it.id) == id).map_or(&name, |table| &table.name);
+        caller.still_welcome(&now)?.require_read(&now.access, name)
+    }
 }
 
 async fn rows_of(

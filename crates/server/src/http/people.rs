@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, header};
-use axum::response::{IntoResponse, Redirect, Response};
+use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use ballpark_catalog::SavedQuery;
@@ -20,6 +20,8 @@ use super::{Authenticated, Refusal};
 use crate::gateway::Gateway;
 use crate::oidc::{Oidc, SIGN_IN_WITHIN};
 
+/// Begins the cookie of a sign-in that is to be [`split`](Begin::split).
+const SPLIT: &str = "split.";
 const MOST_ERROR_BYTES: usize = 200;
 
 type Shared = State<Arc<Gateway>>;
@@ -60,16 +62,24 @@ struct Begin {
     /// Only the browser knows its way here, past any proxy. The provider refuses an address that is not registered.
     #[serde(default)]
     console: String,
+    /// A browser's history keeps every address. So it asks for the session's signature to come in a cookie instead.
+    #[serde(default)]
+    split: bool,
 }
 
-async fn begin(State(gateway): Shared, Query(Begin { console }): Query<Begin>) -> Result<Response, Refusal> {
+async fn begin(
+    State(gateway): Shared,
+    Query(Begin { console, split }): Query<Begin>,
+) -> Result<Response, Refusal> {
     let redirect = Url::parse(&console).and_then(|console| console.join("signed-in"));
     let redirect = redirect.map_err(|_| Error::user("bad_request", "sign in from the console's page"))?;
     let secure = if redirect.scheme() == "https" { "; Secure" } else { "" };
     let (url, state, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
-    let name = cookie_name(&state);
-    let cookie =
-        format!("{name}={attempt}; Max-Age={}; HttpOnly; SameSite=Lax{secure}", SIGN_IN_WITHIN.as_secs());
+    let (name, mark) = (cookie_name(&state), if split { SPLIT } else { "" });
+    let cookie = format!(
+        "{name}={mark}{attempt}; Max-Age={}; HttpOnly; SameSite=Lax{secure}",
+        SIGN_IN_WITHIN.as_secs()
+    );
     Ok(([(header::SET_COOKIE, cookie)], Redirect::to(&url)).into_response())
 }
 
@@ -91,13 +101,14 @@ async fn finish(
     let cookies = headers.get_all(header::COOKIE).iter().filter_map(|cookies| cookies.to_str().ok());
     let cookie =
         cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(&name)?.strip_prefix('='));
+    let split = cookie.and_then(|cookie| cookie.strip_prefix(SPLIT));
     let provider = provider(&gateway)?;
     let claims = match back.error {
         Some(error) => {
             let error = &error[..error.floor_char_boundary(MOST_ERROR_BYTES)];
             Err(Error::user("unauthenticated", format!("the provider refused: {error}")))
         }
-        None => provider.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
+        None => provider.finish(split.or(cookie).unwrap_or_default(), &back.state, &back.code).await,
     };
     // Whoever the provider has not vouched for is only counted: anybody could fill the log or the history that way.
     let session = async {
@@ -117,15 +128,20 @@ async fn finish(
     };
     let session = session.await;
     let mut fragment = url::form_urlencoded::Serializer::new(String::new());
+    let mut cookies = vec![format!("{name}=; Max-Age=0")];
     match session {
+        Ok(ref session) if let Some((unsigned, signature)) = split.and(session.rsplit_once('.')) => {
+            cookies.push(format!("{name}_signature={signature}; Max-Age=60; SameSite=Lax"));
+            fragment.append_pair("token", unsigned).append_pair("signature_in", &format!("{name}_signature"))
+        }
         Ok(session) => fragment.append_pair("token", &session),
         Err(error) => {
             gateway.metrics.refused(&error);
             fragment.append_pair("refusal", &error.message)
         }
     };
-    let forget = [(header::SET_COOKIE, format!("{name}=; Max-Age=0"))];
-    Ok((forget, Redirect::to(&format!("./#{}", fragment.finish()))).into_response())
+    let cookies = AppendHeaders(cookies.into_iter().map(|cookie| (header::SET_COOKIE, cookie)));
+    Ok((cookies, Redirect::to(&format!("./#{}", fragment.finish()))).into_response())
 }
 
 async fn saved(
