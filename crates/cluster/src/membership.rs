@@ -85,6 +85,7 @@ impl Coordinator {
             self.until_caught_up().await;
         }
         self.require_free_name(&join.worker).await?;
+        self.require_no_twin(&join.worker).await?;
         // However long the request has waited, the worker must still be where it says.
         self.meet(&join).await?;
         // A catalog that is taken on trust may be older than the worker.
@@ -154,6 +155,23 @@ impl Coordinator {
         let join = || Change::Join(vec![worker.clone()]);
         let parts = vec![join(), Change::Remove { worker: worker.name.clone() }, join()];
         Ok(self.catalog.commit(Change::Together(parts)).await?.version)
+    }
+
+    /// Every mirror has the identities of all disks, so claiming one must not take a running worker's place.
+    async fn require_no_twin(&self, newcomer @ Worker { name, .. }: &Worker) -> Result<()> {
+        let snapshot = self.catalog.known();
+        if let Some(known) = snapshot.workers.get(name)
+            && known.disk == newcomer.disk
+            && known.address != newcomer.address
+            && let Ok(running) = self.health_of(name, &known.address).await
+            // One worker may have two addresses.
+            && running.folder_made != self.health_of(name, &newcomer.address).await?.folder_made
+        {
+            let message =
+                format!("{name} is running at {}, in another copy of this folder; stop one", known.address);
+            return Err(Error::user("bad_settings", message));
+        }
+        Ok(())
     }
 
     /// Returns a version that has the worker.

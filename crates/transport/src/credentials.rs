@@ -5,7 +5,7 @@
 //! has signed, so it cannot leak.
 //!
 //! A coordinator asks with a certificate of a second authority, which no worker has. Most requests are taken only from
-//! it: see [`Request::WORKERS_MAY_ASK`](crate::Request::WORKERS_MAY_ASK).
+//! it: see [`Request::WORKERS_MAY_ASK`](crate::Request::WORKERS_MAY_ASK). It shows the same to those who ask for a coordinator.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -20,13 +20,15 @@ use rcgen::{
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 #[derive(Clone)]
 pub struct Credentials {
-    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) to_any_node: Dialling,
+    pub(crate) to_a_coordinator: Dialling,
     pub(crate) server: Arc<ServerConfig>,
     coordinators: Arc<dyn ClientCertVerifier>,
 }
@@ -35,6 +37,26 @@ pub struct Credentials {
 pub(crate) enum Asker {
     Worker,
     Coordinator,
+}
+
+/// Whom to trust, and which name to ask for.
+pub(crate) type Dialling = (Arc<ClientConfig>, &'static str);
+
+/// Asking for this name gets the certificate with which a node itself asks. It is the only other that all certificates carry.
+const NAME_OF_ROLE: &str = "localhost";
+
+#[derive(Debug)]
+struct Certificates {
+    of_any_node: Arc<CertifiedKey>,
+    of_role: Arc<CertifiedKey>,
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(
+            if hello.server_name() == Some(NAME_OF_ROLE) { &self.of_role } else { &self.of_any_node }.clone(),
+        )
+    }
 }
 
 type Failure = Box<dyn std::error::Error>;
@@ -121,13 +143,22 @@ impl Credentials {
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots(&[&nodes])?)
-            .with_client_auth_cert(asking.0, asking.1)?;
-        client.alpn_protocols = vec![b"h2".to_vec()];
-        // Sessions are remembered by name, and every node has the same one.
-        client.resumption = rustls::client::Resumption::disabled();
+        let client_of = |authority| {
+            let mut client = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_root_certificates(roots(&[authority])?)
+                .with_client_auth_cert(asking.0.clone(), asking.1.clone_key())?;
+            client.alpn_protocols = vec![b"h2".to_vec()];
+            // Sessions are remembered by name, and every node has the same one.
+            client.resumption = rustls::client::Resumption::disabled();
+            Ok::<_, Failure>(Arc::new(client))
+        };
+        let (to_any_node, to_a_coordinator) =
+            ((client_of(&nodes)?, Self::NAME), (client_of(&coordinators)?, NAME_OF_ROLE));
+        let certificates = Certificates {
+            of_any_node: CertifiedKey::from_der(chain, key, &provider)?.into(),
+            of_role: CertifiedKey::from_der(asking.0, asking.1, &provider)?.into(),
+        };
 
         let verifier = |roots| WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
         let (anyone, coordinators) =
@@ -135,11 +166,11 @@ impl Credentials {
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(anyone)
-            .with_single_cert(chain, key)?;
-        server.alpn_protocols = client.alpn_protocols.clone();
+            .with_cert_resolver(Arc::new(certificates));
+        server.alpn_protocols = to_any_node.0.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), coordinators })
+        Ok(Self { to_any_node, to_a_coordinator, server: Arc::new(server), coordinators })
     }
 }
 

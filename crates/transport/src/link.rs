@@ -43,6 +43,7 @@ use tonic::{Code, Response, Status, Streaming};
 use tower::ServiceExt;
 use uuid::Uuid;
 
+use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
 use crate::wire::{self, Frames};
 use crate::{Credentials, Request};
@@ -84,7 +85,7 @@ struct Counters {
 pub(crate) struct Link {
     address: String,
     endpoint: Endpoint,
-    tls: TlsConnector,
+    credentials: Credentials,
     /// Where connections are driven, whichever runtime the asker is on.
     network: Handle,
     counters: Arc<Counters>,
@@ -97,6 +98,7 @@ pub(crate) struct Link {
 
 struct State {
     requests: Option<BoxCloneSyncChannel>,
+    to_a_coordinator: Option<BoxCloneSyncChannel>,
     pulses: Option<BoxCloneSyncChannel>,
     awaited: usize,
     tasks: HashSet<Uuid>,
@@ -125,11 +127,12 @@ impl Link {
         Ok(Self {
             address: address.into(),
             endpoint,
-            tls: credentials.client.clone().into(),
+            credentials: credentials.clone(),
             network,
             counters: Arc::default(),
             state: Mutex::new(State {
                 requests: None,
+                to_a_coordinator: None,
                 pulses: None,
                 awaited: 0,
                 tasks: HashSet::new(),
@@ -167,7 +170,15 @@ impl Link {
     }
 
     pub fn channel(&self) -> BoxCloneSyncChannel {
-        self.state.lock().requests.get_or_insert_with(|| self.dial()).clone()
+        self.state.lock().requests.get_or_insert_with(|| self.dial(&self.credentials.to_any_node)).clone()
+    }
+
+    pub fn channel_for<R: Request>(&self) -> BoxCloneSyncChannel {
+        if !R::IS_FOR_COORDINATORS {
+            return self.channel();
+        }
+        let dial = || self.dial(&self.credentials.to_a_coordinator);
+        self.state.lock().to_a_coordinator.get_or_insert_with(dial).clone()
     }
 
     /// Waits for `reply` while the node lives, renewing the lease of `task` if there is one.
@@ -266,7 +277,8 @@ impl Link {
     /// Whether the node answered or the connection failed. `None` if neither happened in time.
     async fn pulse(&self, renew: Renew) -> Option<bool> {
         let Ok(message) = wire::encode(&renew) else { return Some(false) };
-        let channel = self.state.lock().pulses.get_or_insert_with(|| self.dial()).clone();
+        let channel =
+            self.state.lock().pulses.get_or_insert_with(|| self.dial(&self.credentials.to_any_node)).clone();
         let mut reply = pin!(unary(channel, Renew::METHOD, None, message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
         while waited < REDIAL_AFTER {
@@ -288,12 +300,13 @@ impl Link {
     /// Later requests will open new connections. Those under way keep the old ones.
     fn hang_up(&self) {
         let mut state = self.state.lock();
-        (state.requests, state.pulses) = (None, None);
+        (state.requests, state.to_a_coordinator, state.pulses) = (None, None, None);
     }
 
     /// A connection that opens when it is first used, and again after it breaks.
-    fn dial(&self) -> BoxCloneSyncChannel {
-        let (address, tls, counters) = (self.address.clone(), self.tls.clone(), self.counters.clone());
+    fn dial(&self, &(ref tls, name): &Dialling) -> BoxCloneSyncChannel {
+        let (address, tls, counters) =
+            (self.address.clone(), TlsConnector::from(tls.clone()), self.counters.clone());
         let connect = tower::service_fn(move |_| {
             let (address, tls) = (address.clone(), tls.clone());
             let (reads, writes) = (counters.clone(), counters.clone());
@@ -302,7 +315,7 @@ impl Link {
                 socket.set_nodelay(true)?;
                 let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
                 let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
-                let name = ServerName::try_from(Credentials::NAME).map_err(io::Error::other)?;
+                let name = ServerName::try_from(name).map_err(io::Error::other)?;
                 tls.connect(name, socket).await.map(TokioIo::new)
             }
         });

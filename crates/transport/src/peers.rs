@@ -42,7 +42,7 @@ impl Peers {
     /// this future is dropped, the request may have been carried out wholly, in part or not at all.
     pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Reply> {
         let link = self.link(address)?;
-        let sent = unary(link.channel(), R::METHOD, None, wire::encode(request)?);
+        let sent = unary(link.channel_for::<R>(), R::METHOD, None, wire::encode(request)?);
         wire::decode(&link.await_reply(None, sent).await?)?
     }
 
@@ -60,7 +60,7 @@ impl Peers {
     ) -> Result<(R::Reply, Room)> {
         let (link, lease, message) = (self.link(address)?, Some(Uuid::new_v4()), wire::encode(task)?);
         let sent = async {
-            let coming = ask(link.channel(), R::METHOD, lease, message).await?;
+            let coming = ask(link.channel_for::<R>(), R::METHOD, lease, message).await?;
             match make_room(coming.bytes()) {
                 Ok(room) => Ok(Ok((coming.read().await?, room))),
                 Err(refusal) => Ok(Err(refusal)),

@@ -19,6 +19,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     /// Otherwise only a coordinator may.
     const WORKERS_MAY_ASK: bool = false;
+    /// Then it is not sent to whoever has only a worker's key, as one might that has taken a coordinator's address.
+    const IS_FOR_COORDINATORS: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// Whether a request that may be either a call or a task should be a task, and stop when its asker is out of reach.

@@ -247,3 +247,33 @@ async fn a_dead_node_fails_its_requests() {
     }
     assert!(setup.peers.is_silent(&setup.address));
 }
+
+#[derive(Serialize, Deserialize)]
+struct Confide;
+
+impl Request for Confide {
+    const METHOD: &'static str = "confide";
+    const IS_FOR_COORDINATORS: bool = true;
+    type Reply = ();
+}
+
+#[tokio::test]
+async fn a_workers_key_does_not_answer_for_a_coordinator() {
+    let folder = tempfile::tempdir().unwrap();
+    let (nodes, own) = (folder.path(), &folder.path().join("own"));
+    for dir in [nodes, own] {
+        Credentials::generate(dir).unwrap();
+    }
+    let coordinator = Credentials::of_coordinator(nodes, own).unwrap();
+    for (credentials, is_asked) in
+        [(&coordinator, true), (&Credentials::of_worker(nodes, own).unwrap(), false)]
+    {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let router = Router::new().call(|Confide| async { Ok(()) });
+        tokio::spawn(router.serve(listener, credentials, std::future::pending()));
+        let peers = Peers::new(&coordinator);
+        peers.ping(&address).await.unwrap();
+        assert_eq!(peers.call(&address, &Confide).await.is_ok(), is_asked);
+    }
+}

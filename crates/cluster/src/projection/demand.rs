@@ -132,6 +132,7 @@ struct AskDemand;
 
 impl Request for AskDemand {
     const METHOD: &'static str = "ask_demand";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = Report;
 }
 

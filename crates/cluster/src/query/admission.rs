@@ -243,6 +243,7 @@ struct AskBacklogs;
 
 impl Request for AskBacklogs {
     const METHOD: &'static str = "ask_backlogs";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = [Report; 2];
 }
 

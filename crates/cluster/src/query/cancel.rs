@@ -75,6 +75,7 @@ struct List(Caller);
 
 impl Request for List {
     const METHOD: &'static str = "running";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = Vec<RunningQuery>;
 }
 

@@ -48,6 +48,7 @@ struct FindExchange(Interrupt);
 
 impl Request for FindExchange {
     const METHOD: &'static str = "find_exchange";
+    const IS_FOR_COORDINATORS: bool = true;
     /// The number and the age of the connection's latest.
     type Reply = Option<(u64, Duration)>;
 }
@@ -57,6 +58,7 @@ struct EndExchange(Interrupt, u64);
 
 impl Request for EndExchange {
     const METHOD: &'static str = "end_exchange";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = ();
 }
 

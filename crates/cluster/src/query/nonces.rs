@@ -38,6 +38,7 @@ struct Spend(String);
 
 impl Request for Spend {
     const METHOD: &'static str = "spend_nonce";
+    const IS_FOR_COORDINATORS: bool = true;
     /// Whether it was issued there, and was unspent.
     type Reply = bool;
 }

@@ -108,6 +108,7 @@ pub(super) struct Steer {
 
 impl Request for Steer {
     const METHOD: &'static str = "steer";
+    const IS_FOR_COORDINATORS: bool = true;
     /// Whether there was such a query.
     type Reply = bool;
 }

@@ -38,6 +38,7 @@ struct AskLeader(String);
 
 impl Request for AskLeader {
     const METHOD: &'static str = "ask_leader";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = (Handicap, Option<UpkeepStatus>);
 }
 

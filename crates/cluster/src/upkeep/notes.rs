@@ -48,6 +48,7 @@ struct AskInUse;
 
 impl Request for AskInUse {
     const METHOD: &'static str = "ask_in_use";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = Note;
 }
 

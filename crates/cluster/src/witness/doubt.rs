@@ -105,6 +105,7 @@ struct Followed {
 
 impl Request for Follow {
     const METHOD: &'static str = "follow";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = Followed;
 }
 

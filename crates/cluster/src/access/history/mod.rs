@@ -59,6 +59,7 @@ struct LoadHistory;
 
 impl Request for LoadHistory {
     const METHOD: &'static str = "load_history";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = ();
 }
 
@@ -71,6 +72,7 @@ struct HandOver {
 
 impl Request for HandOver {
     const METHOD: &'static str = "hand_over_history";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = ();
 }
 
