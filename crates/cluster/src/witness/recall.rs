@@ -73,7 +73,7 @@ impl Coordinator {
         }
         let recalling = async {
             while let Some(marks) = replies.next().await {
-                recalled.push(marks);
+                recalled.push(self.credible(marks));
             }
         };
         let _ = timeout(RECALL_WITHIN, recalling).await;
