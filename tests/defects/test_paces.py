@@ -7,6 +7,7 @@ import pytest
 from harness import eventually
 from test_operations import give_clock
 from test_retention import ids, jump
+from test_sick_disks import faulty  # noqa: F401
 
 SMALL = "--workers 1 --partitions 1"
 # Days are counted from 2020. Exports write this for "no date".
@@ -211,19 +212,19 @@ def await_a_pass(cluster):
     eventually(lambda: ids(cluster, "u")[0] == 1)
 
 
-def test_RF06_an_expiry_that_an_undo_overtakes_deletes_nothing(up):
-    cluster = up("--workers 2 --partitions 1")
+def test_RF06_an_expiry_that_an_undo_overtakes_deletes_nothing(faulty):  # noqa: F811
+    cluster = faulty("--workers 2 --partitions 1")
     load(cluster, [*range(1, 31), 700])
     retain(cluster, 30)
     eventually(lambda: jump(cluster, "t"))
     load(cluster, range(31, 91), "--load-id mistake")
-    # The pause makes the expiry last, as a large table would.
-    cluster.pause("worker-1")
+    # The fault makes the expiry last, as a large table would.
+    cluster.harm("worker-1", "garbling")
     eventually(lambda: jump(cluster, "t")["from"] == "2020-03-31")
     with ThreadPoolExecutor() as pool:
         undoing = pool.submit(cluster.run, "undo", "t", "mistake", check=False)
         eventually(lambda: undoing.done() or jump(cluster, "t")["from"] == "2020-01-31")
-        cluster.resume("worker-1")
+        cluster.mend()
     await_a_pass(cluster)
     assert ids(cluster, "t") == [*range(1, 31), 700]
 

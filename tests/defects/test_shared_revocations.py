@@ -5,6 +5,7 @@ import json
 import shutil
 import threading
 import time
+from contextlib import closing
 
 import psycopg
 import pyarrow as pa
@@ -233,7 +234,7 @@ def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
             delete_line(cluster.dir / "credentials/tokens", "bo")
         yield rows.serialize().to_pybytes() + b"\xff" * 4 + bytes(4)
 
-    with psycopg.connect(cluster.urls[0].replace("http://", f"postgres://any:{token}@")) as db:
+    with closing(psycopg.connect(cluster.urls[0].replace("http://", f"postgres://any:{token}@"))) as db:
         db.execute("CREATE TABLE made AS SELECT 1 AS id")
         (cluster.dir / "data/coordinator-0/history.begun").touch()
         pytest.raises(Refused, cluster.http, "POST", "/v1/tables/t/load", body(), token)
