@@ -55,3 +55,5 @@ A daily table that turns monthly needs three confirmations. Such an undo reads t
 
 **And a model tester of the core.** RF06: an expiry that an undo overtook still counted from the undone day, since a held stray kept the newest day the same. It now commits only if the reckoning still reaches its day.
 RF08: the second of two undos did not know that the first had counted an expiry anew from its own load's day. It now replays whenever an expiry and then an undo have followed its load.
+OF15: a stray that was loaded before the real rows became the first reckoning. That is now checked against the present rows too.
+A model tester of these fixes found that three late rows still made a table of three days look sparse (PG09), and that runs of two weeks were held (PG12). Both rules were narrowed.

@@ -18,6 +18,9 @@ Those with PE and OF were found by model testers of rights and of the operator's
 | OF13: the browser's history had the whole session | It came in the address | Its signature comes in a cookie, which the console removes |
 | W31, W33: somebody who left a group kept it until they signed in again | The provider was asked only then | It is asked every five minutes with the refresh token, which stays in one coordinator's memory |
 
+A model tester of these fixes had an old refresh token give a lost group back (PG05), an empty list of groups go unheeded (PG06), and a revoked group's limit lifted (PG07).
+A renewal now only takes groups away, and a token whose narrowing would lift a limit is refused.
+
 **What is left.** A provider answers `invalid_grant` alike for a disabled user and for one who has logged out of it or whose refresh token has expired. Taking that for a loss would end
 good tokens and stop good views every night. A revocation that is made while its coordinator is down is not shared if that comes back with an empty disk.
 

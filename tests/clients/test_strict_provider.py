@@ -28,6 +28,9 @@ class Provider:
         self.server = make_server("127.0.0.1", 0, app, threaded=True)
         self.url, self.claims, self.info = f"http://127.0.0.1:{self.server.port}", {}, {}
         self.refresh_token: str | None = None
+        # What each renewal says, if it only repeats its sign-in.
+        self.repeated: dict | None = None
+        self.renewals = 0
         endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
         discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
         key = {"kty": "OKP", "crv": "Ed25519", "x": encoded(self.key.public_key().public_bytes_raw())}
@@ -41,9 +44,13 @@ class Provider:
             return {"error": "invalid_client"}, 401
         if flask.request.form.get("refresh_token", self.refresh_token) != self.refresh_token:
             return {"error": "invalid_grant"}, 400
-        self.refresh_token = self.refresh_token and f"{self.refresh_token}+"
+        if self.refresh_token and not self.repeated:
+            self.refresh_token += "+"
         tokens = {"access_token": "pass", "refresh_token": self.refresh_token, "expires_in": 1}
         claims = {"iss": self.url, "aud": "ballpark", "sub": "ada", "exp": int(time.time()) + 3600, **self.claims}
+        if self.repeated and "refresh_token" in flask.request.form:
+            claims |= self.repeated
+            self.renewals += 1
         signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims))
         return {**tokens, "id_token": f"{signed}.{encoded(self.key.sign(signed.encode()))}"}, 200
 
@@ -120,7 +127,7 @@ def test_somebody_whose_groups_are_not_told_escapes_no_limit(provider: Provider,
         assert "token" in sign_in(provider, url, ada, {})
 
 
-@pytest.mark.parametrize("left", [["pricing"], None])
+@pytest.mark.parametrize("left", [["pricing"], [], None])
 def test_a_session_ends_once_the_provider_takes_one_of_its_groups(
     provider: Provider, url: str, left: list | None
 ) -> None:
@@ -137,3 +144,24 @@ def test_a_session_ends_once_the_provider_takes_one_of_its_groups(
     while status() != 401:
         pass
     provider.refresh_token = None
+
+
+def test_a_renewal_gives_no_lost_group_back(provider: Provider, url: str) -> None:
+    def ask(token: str, sql: str) -> bool:
+        headers = {"Authorization": f"Bearer {token}"}
+        return '"exact"' in requests.post(f"{url}/v1/query", json={"sql": sql}, headers=headers, timeout=60).text
+
+    admin = sign_in(provider, url, {**ADA, "email": "bo@example.com"}, {})["token"]
+    reader = sign_in(provider, url, ADA, {})["token"]
+    for sql in ("CREATE TABLE pay AS SELECT 1 AS x", "REVOKE SELECT ON pay FROM PUBLIC", "GRANT SELECT ON pay TO hr"):
+        assert ask(admin, sql)
+    eve, deadline = {**ADA, "email": "eve@example.com", "groups": ["pricing", "hr"]}, time.monotonic() + 30
+    provider.refresh_token, provider.repeated = "eve", eve
+    assert ask(sign_in(provider, url, eve, {})["token"], "CREATE VIEW hers AS SELECT x FROM pay")
+    assert "token" not in sign_in(provider, url, {**eve, "groups": []}, {})
+    asked = provider.renewals
+    while provider.renewals < asked + 2:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert not ask(reader, "SELECT x FROM hers")
+    provider.refresh_token = provider.repeated = None

@@ -247,3 +247,52 @@ def test_RF01_one_machines_clock_is_not_believed_while_the_others_are_silent(up)
     cluster.sql("DROP TABLE u")
     await_a_pass(cluster)
     assert len(ids(cluster, "t")) == 385
+
+
+def test_OF15_a_stray_row_that_came_first_empties_no_table(up):
+    cluster = up(SMALL)
+    for days in [700], range(30):
+        load(cluster, days)
+    retain(cluster, 90)
+    assert_held(cluster, range(30))
+
+
+def test_PG09_late_rows_are_not_the_pace_of_a_tables_first_days(up):
+    cluster = up(SMALL)
+    load(cluster, [-270, -180, -90, *[0, 1, 2] * 20])
+    retain(cluster, 30)
+    eventually(lambda: ids(cluster, "t")[0] == 0)
+    load(cluster, [63])
+    assert_held(cluster, range(3))
+
+
+def test_PG12_a_table_with_two_weeks_on_and_two_off_is_not_held(up):
+    cluster = up(SMALL)
+    load(cluster, [28 * run + day for run in range(7) for day in range(14)])
+    cluster.sql("ALTER TABLE t SET (newest_day = '2020-06-02')")
+    retain(cluster, 13)
+    eventually(lambda: jump(cluster, "t") or ids(cluster, "t")[0] == 168)
+    assert not jump(cluster, "t")
+
+
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+def test_PG10_a_day_that_is_confirmed_on_an_empty_table_confirms_no_stray_near_it(up):
+    cluster = up(SMALL)
+    load(cluster, [900])
+    cluster.sql("DELETE FROM t WHERE id > 0")
+    cluster.sql("ALTER TABLE t SET (newest_day = '2022-01-01')")
+    load(cluster, [*range(30), 730])
+    retain(cluster, 29)
+    assert_held(cluster, range(30))
+
+
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+def test_PG11_undoing_the_last_day_of_a_confirmed_jump_leaves_the_rest_confirmed(up):
+    cluster = up(SMALL)
+    load(cluster, [*range(30), *range(700, 709)])
+    load(cluster, [709], "--load-id last")
+    retain(cluster, 29)
+    confirm(cluster)
+    eventually(lambda: ids(cluster, "t")[0] == 700)
+    cluster.run("undo", "t", "last")
+    assert ids(cluster, "t")[0] == 700

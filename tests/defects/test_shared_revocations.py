@@ -284,3 +284,10 @@ def test_OF13_the_browsers_history_signs_nobody_in(company):
         assert "eve" in page.wait_for_selector("#me:not(:empty)").text_content()
         (page := browser.new_page()).goto(f"{cluster.urls[0]}/{next(it for it in visited if '#token' in it)}")
         assert page.wait_for_selector("#me:not(:empty), dialog[open]").get_attribute("id") == "sign-in"
+
+
+def test_PG07_a_move_between_two_limited_groups_lifts_no_limit(two_files):
+    cluster, file, lou = two_files
+    cluster.sql("ALTER USER hr SET max_queries = 9")
+    file.write_text(file.read_text().replace(" hr\n", " interns\n"))
+    eventually(lambda: not is_served(cluster, lou), 20)

@@ -14,7 +14,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ballpark_catalog::{Access, People, Viewer};
+use ballpark_catalog::{Access, People, Setting, Viewer};
 use ballpark_cluster::{Caller, Role, TokenUsers};
 use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
@@ -59,9 +59,15 @@ impl InForce {
     pub fn authenticate(&self, secret: &str, access: &Access) -> Result<Caller> {
         let unknown = || Error::user("unauthenticated", "the token is missing, wrong, expired or revoked");
         let (line, caller) = self.callers.get(&hash(secret)).ok_or_else(unknown)?;
-        // The other file may have put them in another group that is shut out, of which this one knows nothing.
-        if line.groups != caller.groups {
-            line.require_not_shut_out(access)?;
+        // The other file may have put them in another group with limits, of which this one knows nothing.
+        let is_lifted = |limit| {
+            let [old, new] = [line, caller].map(|it| it.setting(access, limit).unwrap_or(f64::INFINITY));
+            old < new
+        };
+        if line.groups != caller.groups
+            && [Setting::MaxQueries, Setting::StatementTimeout].into_iter().any(is_lifted)
+        {
+            return Err(unknown());
         }
         Ok(caller.clone())
     }

@@ -11,8 +11,9 @@ const WEEK: i64 = 7;
 const QUARTER: i64 = 92;
 /// No longer gap is a table's pace.
 const YEAR: i64 = 366;
-/// How many of the latest gaps can be precedents, and how many tell a table's present pace.
-const PRECEDENTS: usize = 16;
+/// A reckoning does not remember three longer ones.
+const LONGEST_OF_THREE_RUNS: usize = 10;
+/// How many of the latest gaps tell a table's present pace.
 const LATEST: usize = 5;
 
 /// The longest gap that needs no precedent.
@@ -49,7 +50,7 @@ fn gaps(reckoning: &Reckoning) -> Vec<i64> {
 }
 
 fn longest_precedent(gaps: &[i64]) -> i64 {
-    let gaps = gaps.iter().copied().take(PRECEDENTS).sorted().rev().collect_vec();
+    let gaps = gaps.iter().copied().sorted().rev().collect_vec();
     let longest = |most: i64, nth: usize| gaps.iter().copied().filter(|gap| *gap <= most).nth(nth);
     // The longest may itself have been a jump, so a gap must recur, and a long one twice. A young table has only its first.
     longest(QUARTER, 1).or(longest(QUARTER, 0)).max(longest(YEAR, 2)).unwrap_or(0)
@@ -59,11 +60,16 @@ fn longest_precedent(gaps: &[i64]) -> i64 {
 /// whose days have come in runs of one length, as weekdays do. Ten days in a row after two late rows are neither.
 fn is_due(gap: i64, gaps: &[i64]) -> bool {
     let latest = &gaps[..gaps.len().min(LATEST)];
-    let is_sparse = 2 * latest.iter().filter(|it| 4 * **it >= gap).count() > latest.len();
+    let is_alike = |it: &i64| 4 * it >= gap;
+    let is_sparse = latest.iter().take(2).any(is_alike)
+        && 2 * latest.iter().copied().filter(is_alike).count() > latest.len();
     let runs = gaps.split(|it| 3 * it > gap).map(|run| run.len() + 1).collect_vec();
     let (shortest, longest) = runs.iter().copied().take(3).minmax().into_option().unwrap_or_default();
-    // Where the oldest run began says little, so a long gap after a long run needs three whole runs.
-    is_sparse || longest <= 2 * shortest && (runs.len() > 3 || longest <= 2 || gap <= WEEK)
+    // Where the oldest run began says little, so a long gap after a long run needs three whole runs, or all that are remembered.
+    is_sparse
+        || gap <= WEEK && longest <= 2 * shortest
+        || longest < 2 * shortest && (runs.len() > 3 || longest <= 2)
+        || matches!(runs[..], [last, before, _] if last == before && last > LONGEST_OF_THREE_RUNS)
 }
 
 /// Whether only an admin can take the reckoning to this day in one step.

@@ -147,10 +147,17 @@ impl Coordinator {
         let kept = snapshot.reckonings.get(&table.id);
         let last = match kept {
             Some(kept) => kept.clone(),
-            None => self
-                .first_reckoning(table, expiry)
-                .await?
-                .unwrap_or(Reckoning { day: newest, ..Reckoning::default() }),
+            None => {
+                let first = self.first_reckoning(table, expiry).await?;
+                let first = first.unwrap_or(Reckoning { day: newest, ..Reckoning::default() });
+                // The strays may have come before the real rows.
+                let mut days = self.days_with_rows(snapshot, table, expiry, None).await?;
+                days.retain(|(day, _)| *day <= first.day);
+                let real = jumps::first_day(&days, expiry.days_kept())
+                    .filter(|day| Some(*day) < days.last().map(|it| it.0));
+                jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= real))
+                    .unwrap_or(first)
+            }
         };
         let has_same_jump = |was: &Reckoning| *was == last && last.jumped_to == Some(newest);
         let reckoning = match &found.followed {

@@ -121,7 +121,7 @@ async fn finish(
             provider.admit(&claims, &gateway.coordinator, &gateway.tokens_in_force()?.users)
         };
         let (caller, session) = admitting.await.inspect_err(|error| audit.refused(error))?;
-        provider.renewals.keep(&caller.name, renewal);
+        provider.renewals.keep(&provider.identity(&claims)?, renewal);
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
         audit.entry.outcome = "done".into();
         Ok::<_, Error>(session)

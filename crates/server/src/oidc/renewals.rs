@@ -30,6 +30,8 @@ pub struct Renewal {
     asked: Instant,
     /// Some providers give no groups at a renewal. So it means none only once they have given some.
     has_given_groups: bool,
+    /// Those of its sign-in that every answer since has had.
+    groups: Vec<String>,
 }
 
 impl Renewal {
@@ -40,6 +42,7 @@ impl Renewal {
             every: tokens["expires_in"].as_u64().map_or(ASK_EVERY, Duration::from_secs).min(ASK_EVERY),
             asked: Instant::now(),
             has_given_groups: false,
+            groups: Vec::new(),
         })
     }
 }
@@ -49,8 +52,10 @@ impl Renewal {
 pub struct Renewals(Mutex<HashMap<String, Renewal>>);
 
 impl Renewals {
-    pub fn keep(&self, user: &str, renewal: Option<Renewal>) {
-        self.0.lock().extend(renewal.map(|renewal| (user.into(), renewal)));
+    pub fn keep(&self, user: &Caller, renewal: Option<Renewal>) {
+        self.0.lock().extend(
+            renewal.map(|renewal| (user.name.clone(), Renewal { groups: user.groups.clone(), ..renewal })),
+        );
     }
 }
 
@@ -65,7 +70,7 @@ impl Oidc {
         }
         let claims = self.claims(&tokens, None, &provider).await?;
         let identity = self.identity(&claims)?;
-        renewal.has_given_groups |= !identity.groups.is_empty();
+        renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
         Ok((renewal.has_given_groups && !self.has_untold_groups(&claims)).then_some(identity))
     }
 }
@@ -90,7 +95,11 @@ impl Gateway {
 
     async fn renew(&self, oidc: &Oidc, user: String, mut renewal: Renewal) {
         let last_asked = std::mem::replace(&mut renewal.asked, Instant::now());
-        let answer = oidc.ask_again(&mut renewal).await;
+        let (had, answer) = (renewal.groups.clone(), oidc.ask_again(&mut renewal).await);
+        if let Ok(Some(identity)) = &answer {
+            renewal.groups.retain(|group| identity.groups.contains(group));
+        }
+        let groups = renewal.groups.clone();
         {
             let mut renewals = oidc.renewals.0.lock();
             match (renewals.get_mut(&user).filter(|it| it.asked == last_asked), &answer) {
@@ -101,7 +110,17 @@ impl Gateway {
             }
         }
         let outcome = match answer {
-            Ok(Some(identity)) if identity.name == user => self.heed_provider(oidc, &identity).await,
+            // Some providers only repeat what they said at the sign-in. So an answer adds no group, and a later sign-in's word stands.
+            Ok(Some(identity))
+                if identity.name == user
+                    && groups != had
+                    && !self.coordinator.has_former_groups(
+                        &Caller { groups: had.clone(), ..identity.clone() },
+                        usize::MAX,
+                    ) =>
+            {
+                self.heed_provider(oidc, &Caller { groups, ..identity }).await
+            }
             answer => answer.map(drop),
         };
         if let Err(error) = outcome {
