@@ -5,12 +5,14 @@ import shutil
 import subprocess
 import threading
 import time
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import psycopg
 import pytest
-from harness import Refused, eventually
+from harness import Cluster, Refused, eventually
+from test_full_catalog import alone
 from test_liveness import cut  # noqa: F401
 from test_sick_disks import disk_faults, faulty, folder, ids, segments, status, workers  # noqa: F401
 from test_silent_coordinators import connect, files
@@ -18,6 +20,11 @@ from test_silent_coordinators import connect, files
 
 def listed(cluster):
     return {worker["name"] for worker in status(cluster)["workers"]}
+
+
+def leaders(cluster):
+    upkeeps = [json.load(cluster.http("GET", "/v1/status", url=url))["upkeep"] for url in cluster.urls]
+    return {upkeep and upkeep["leader"] for upkeep in upkeeps}
 
 
 def test_SC05_statements_pass_over_a_coordinator_whose_disk_has_failed(faulty):  # noqa: F811
@@ -98,6 +105,56 @@ def test_a_retiring_worker_that_is_away_stays_while_it_has_the_last_copies_for_a
     assert cluster.sql("SELECT COUNT(kind) FROM t") == [[300_000]]
 
 
+def test_RF02_rows_that_one_batch_added_and_corrected_are_repaired_for_an_undo(up):
+    cluster = up("--workers 2 --partitions 1")
+    cluster.load("t", ids(0, 1000))
+    cluster.load("t", ids(0, 1), "--replace --load-id bad")
+    with connect(cluster) as db:
+        db.execute("INSERT INTO t VALUES (5000, 1); UPDATE t SET kind = 2 WHERE id = 5000")
+    every = files(cluster)
+    for name in workers(cluster):
+        cluster.kill(name)
+        shutil.rmtree(folder(cluster, name))
+        cluster.start(name)
+        eventually(lambda: all(every <= segments(cluster, it) for it in workers(cluster)))
+    cluster.run("undo", "t", "bad")
+    assert cluster.sql("SELECT COUNT(kind) FROM t") == [[1001]]
+
+
+def test_RF03_an_open_transaction_outlasts_the_retirement_of_its_workers(up):
+    cluster = up("--workers 2 --copies 2 --partitions 2")
+    with connect(cluster) as db:
+        db.execute("SET statement_timeout = '60s'")
+        db.execute("BEGIN; CREATE TABLE t AS SELECT 7 AS id")
+        cluster.manage("add")
+        cluster.manage("add")
+        for name in "worker-0", "worker-1":
+            cluster.run("retire", name)
+            eventually(lambda name=name: name not in listed(cluster))
+            cluster.kill(name)
+        assert db.execute("SELECT id FROM t").fetchall() == [(7,)]
+        db.execute("COMMIT")
+
+
+def project_beside_a_full_leader(place):
+    disk = Path(place) / "cluster/data/coordinator-0"
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "small", disk], check=True)
+    cluster = Cluster(place, "--workers 2 --coordinators 2 --partitions 4")
+    cluster.load("t", ids(0, 1000), "--shard-key id")
+    cluster.load("d", "SELECT range AS kind, range AS m FROM range(100)")
+    eventually(lambda: leaders(cluster) == {"coordinator-0"})
+    with suppress(OSError), open(disk / "filler", "ab", 0) as filler:
+        while True:
+            filler.write(bytes(4096))
+    cluster.sql("CREATE PROJECTION p AS SELECT id, m FROM t LEFT JOIN d ON d.kind = t.kind", url=cluster.urls[1])
+    eventually(lambda: cluster.sql("SHOW PROJECTIONS", url=cluster.urls[1])[0][1] == "current")
+
+
+def test_RF04_a_projection_is_built_while_the_leaders_disk_is_full(tmp_path):
+    alone(project_beside_a_full_leader, tmp_path)
+
+
 def test_RB05_only_the_coordinator_that_reaches_more_workers_leads(faulty):  # noqa: F811
     cluster = faulty("--workers 7 --coordinators 2 --partitions 4")
 
@@ -107,14 +164,10 @@ def test_RB05_only_the_coordinator_that_reaches_more_workers_leads(faulty):  # n
             cluster.kill(name)
             cluster.start(name)
 
-    def leaders():
-        upkeeps = [json.load(cluster.http("GET", "/v1/status", url=url))["upkeep"] for url in cluster.urls]
-        return {upkeep and upkeep["leader"] for upkeep in upkeeps}
-
     lose("coordinator-0", ["worker-4"])
-    eventually(lambda: leaders() == {"coordinator-1"})
+    eventually(lambda: leaders(cluster) == {"coordinator-1"})
     lose("coordinator-1", ["worker-5", "worker-6"])
-    eventually(lambda: leaders() == {"coordinator-0"})
+    eventually(lambda: leaders(cluster) == {"coordinator-0"})
 
 
 def test_RB07_projections_are_built_beside_a_worker_that_reaches_no_other(faulty):  # noqa: F811

@@ -59,6 +59,19 @@ def test_SC04_a_resumed_restore_passes_over_the_views_that_it_has_made(up):
     assert other.sql("SELECT id FROM w") == [[1]]
 
 
+def test_OF10_a_backup_keeps_what_an_unfinished_restore_has_yet_to_read(up):
+    cluster = up(ONE)
+    cluster.load("t", ids(0, 10))
+    cluster.run("backup", backup := cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    kill_after(b"/receipts", cluster, "restore", backup, "t")
+    assert "has not ended" in cluster.run("backup", backup, check=False).stderr
+    cluster.run("backup", cluster.folder / "another")
+    cluster.run("restore", backup, "t")
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[10]]
+    cluster.run("backup", backup)
+
+
 def test_W04_a_copy_is_told_from_its_original_where_folders_have_no_age(faulty):  # noqa: F811
     cluster = faulty(ONE)
     cluster.load("t", ids(0, 10))

@@ -1,5 +1,7 @@
 """Readers and open transactions whose coordinator is paused, cut off or lost."""
 
+from contextlib import closing
+
 import psycopg
 from harness import eventually
 from test_sick_disks import faulty, ids, segments, workers  # noqa: F401
@@ -19,17 +21,23 @@ def connect(cluster, coordinator=0):
 
 def sweep_a_later_table(cluster):
     """Returns once a sweep has removed files that the silent coordinator cannot know of."""
-    before = files(cluster)
-    cluster.sql("CREATE TABLE later AS SELECT 1 AS id")
-    its = files(cluster) - before
-    cluster.sql("DROP TABLE later")
-    eventually(lambda: not its <= files(cluster), 120)
+    later = set()
+
+    # Those of the first seconds of its silence are kept as well.
+    def is_one_swept():
+        before = files(cluster)
+        cluster.sql("CREATE TABLE later AS SELECT 1 AS id")
+        later.update(files(cluster) - before)
+        cluster.sql("DROP TABLE later")
+        return not later <= files(cluster)
+
+    eventually(is_one_swept, 120)
 
 
 def test_W66_TC06_an_export_and_a_transaction_outlast_a_pause_of_their_coordinator(up):
     cluster = up(TWO)
     cluster.load("t", TEXTS, "--shard-key id")
-    with connect(cluster, 1) as db:
+    with closing(connect(cluster, 1)) as db:
         db.execute("BEGIN; CREATE TABLE u AS SELECT 1 AS id")
         needed = files(cluster)
         with cluster.http("POST", "/v1/export", {"table": "t"}, url=cluster.urls[1]):

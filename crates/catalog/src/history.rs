@@ -169,8 +169,9 @@ struct Version {
     gap: Duration,
     swap: Option<Arc<Swap>>,
     revisions: Vec<Arc<Revision>>,
-    /// The segments that one part of its entry brought and another took away, so that no snapshot has them.
-    passing: Vec<Arc<Stored>>,
+    /// The segments that one part of its entry brought and another took away, so that no snapshot has them. Each is
+    /// with its table's id.
+    passing: Vec<(u64, Arc<Stored>)>,
 }
 
 impl Version {
@@ -211,9 +212,21 @@ impl History {
         self.departed.contains_key(id) || self.latest().segment(*id).is_some()
     }
 
-    /// The segments that have left the catalog, each with the last snapshot that has it. Some may have come back since.
-    pub fn departed(&self) -> impl Iterator<Item = (SegmentId, &Snapshot)> {
-        self.departed.iter().filter_map(|(id, last)| Some((*id, &*self.version(*last)?.snapshot)))
+    /// The segments that have left a table which still exists. Each is with that table, and the last version before it left.
+    pub fn departed(
+        &self,
+        is_wanted: impl Fn(&SegmentId) -> bool,
+    ) -> impl Iterator<Item = (&Arc<Stored>, &crate::Table, u64)> {
+        let tables: HashMap<_, _> = self.latest().tables.values().map(|table| (table.id, &**table)).collect();
+        self.departed.iter().filter(move |(id, _)| is_wanted(id)).filter_map(move |(&id, &last)| {
+            let mut then = self.version(last)?.snapshot.tables.values();
+            let passing = || {
+                let (table, stored) = self.version(last + 1)?.passing.iter().find(|it| it.1.info.id == id)?;
+                Some((*table, stored))
+            };
+            let (table, stored) = then.find_map(|it| Some((it.id, it.segments.get(id)?))).or_else(passing)?;
+            Some((stored, *tables.get(&table).filter(|it| it.segments.get(id).is_none())?, last))
+        })
     }
 
     fn last(&self) -> &Version {
@@ -260,7 +273,8 @@ impl History {
     pub fn last_seen(&self, id: SegmentId) -> Option<Arc<Stored>> {
         let departed = || {
             let last = *self.departed.get(&id)?;
-            let passing = || self.version(last + 1)?.passing.iter().find(|stored| stored.info.id == id);
+            let passing =
+                || self.version(last + 1)?.passing.iter().map(|it| &it.1).find(|stored| stored.info.id == id);
             self.version(last)?.snapshot.segment(id).or_else(passing)
         };
         self.latest().segment(id).or_else(departed).cloned()
@@ -394,7 +408,7 @@ impl History {
         let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
         let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
-        made.passing.retain(|stored| self.departed.get(&stored.info.id) == Some(&(version - 1)));
+        made.passing.retain(|(_, stored)| self.departed.get(&stored.info.id) == Some(&(version - 1)));
         made.passing.shrink_to_fit();
         self.versions.push_back(made);
     }
@@ -460,7 +474,9 @@ impl History {
         self.departed.extend(left_projections(&before, &snapshot, change).map(|id| (id, last)));
         if let Some(revision) = Revision::in_change(change, &before, &snapshot) {
             let table = tables.values().find(|table| table.id == revision.table_id);
-            made.passing.extend(revision.loaded.iter().filter_map(|&id| table?.segments.get(id).cloned()));
+            made.passing.extend(
+                revision.loaded.iter().filter_map(|&id| Some((table?.id, table?.segments.get(id)?.clone()))),
+            );
             made.revisions.push(Arc::new(revision));
         }
         (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));

@@ -49,6 +49,7 @@ pub(crate) struct Disk {
     /// Of the last probe that ended.
     failure: Mutex<Option<Error>>,
     gives_no_copy: AtomicBool,
+    is_full: AtomicBool,
 }
 
 /// A call that is under way.
@@ -62,8 +63,16 @@ impl Drop for Timed<'_> {
 
 impl Disk {
     pub fn new(node: &str, dir: &Path) -> Arc<Self> {
-        let (deadlines, probed, failure, gives_no_copy) = Default::default();
-        Arc::new(Self { node: node.into(), dir: dir.into(), deadlines, probed, failure, gives_no_copy })
+        let (deadlines, probed, failure, gives_no_copy, is_full) = Default::default();
+        Arc::new(Self {
+            node: node.into(),
+            dir: dir.into(),
+            deadlines,
+            probed,
+            failure,
+            gives_no_copy,
+            is_full,
+        })
     }
 
     /// The disk is stuck if what this returns lives for longer.
@@ -146,6 +155,11 @@ impl Disk {
         failure.or_else(|| self.gives_no_copy.load(Relaxed).then(unreadable))
     }
 
+    /// Whether the last probe found too little room for a query to spill.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
     /// A probe's new file may well be read where no segment can.
     pub fn note_whether_it_gives_copies(&self, gives_any: bool) {
         self.gives_no_copy.store(!gives_any, Relaxed);
@@ -170,6 +184,8 @@ impl Disk {
     }
 
     fn probe(&self) -> Result<()> {
+        self.is_full
+            .store(!self.watch(CREATES_WITHIN, || ballpark_exact::has_room_to_spill(&self.dir)), Relaxed);
         let file = self.watch(CREATES_WITHIN, || tempfile::tempfile_in(&self.dir))?;
         let (written, mut read) = (rand::random::<[u8; PROBE_BYTES]>(), [0; PROBE_BYTES]);
         self.watch(ENDS_WITHIN, move || {

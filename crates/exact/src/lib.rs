@@ -49,7 +49,7 @@ pub use self::local::{Room, execute_here};
 pub use self::mapped::{
     bytes_to_send, checked, checked_pieces, checked_rows, ranges_to_check, unmapped_bytes,
 };
-pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, routes};
+pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, has_room_to_spill, routes};
 pub use self::physical::trusted_rules;
 pub use self::query::{Lanes, run, store};
 

@@ -85,6 +85,16 @@ pub async fn back_up(client: &Client, dir: &Path, has_moved: bool) -> Result<()>
             let advice = "give a copy a folder of its own, or add --moved if the cluster itself has moved";
             return Err(Error::user("other_cluster", format!("{} has {what}; {advice}", dir.display())));
         }
+        let mut restores = std::mem::take(&mut backup.unfinished_restores).into_iter();
+        if let Some((note, _)) =
+            restores.find(|(_, of)| earlier.as_ref().is_some_and(|it| it.identity() == *of))
+        {
+            let advice = format!("run it again, or give it up with DROP TABLE {}", quoted(&note));
+            return Err(Error::user(
+                "busy",
+                format!("a restore from {} has not ended; {advice}", dir.display()),
+            ));
+        }
         // What a backup that failed has left may be all that fills the disk.
         keep_only(&store, all_segment_ids(earlier.iter().chain([&backup]))?)?;
         let copied = tokio::select! {
@@ -260,6 +270,8 @@ async fn download(client: &Client, path: &[&str]) -> Result<Bytes> {
 /// tables may exist, unless this same restore made them and was broken off. A backup that lacks the ids of its loads is refused, unless it is to be restored `without_load_ids`.
 pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load_ids: bool) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
+    let backup = read_list(dir)?;
+    let identity = backup.identity();
     let Backup {
         mut tables,
         views,
@@ -272,7 +284,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         snapshot,
         left_out,
         ..
-    } = read_list(dir)?;
+    } = backup;
     for name in left_out.iter().filter(|name| names.is_empty() || names.contains(name)) {
         eprintln!("warning: the backup lacks {}, which could not be read then", super::printable_lines(name));
     }
@@ -354,7 +366,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
             "it reads something of this cluster's own that is closed",
         );
     }
-    progress.note(client).await?;
+    progress.note(client, &identity).await?;
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
@@ -384,7 +396,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String], without_load
         }
         let owed = table.retention.is_some().then_some(owed);
         if let Some(owed) = &owed {
-            owed.note(client).await?;
+            owed.note(client, &identity).await?;
         }
         match restore_rows(client, dir, table).await {
             Err(error) if error.code == "table_exists" && may_have_own(&definition.name) => pass_over(),
@@ -469,26 +481,28 @@ struct Unfinished {
 }
 
 impl Unfinished {
-    const TABLE: &str = "unfinished restore";
-
     fn of(command: impl std::fmt::Debug, time_limits: Option<BackedUpAccess>) -> Self {
         Self { key: format!("{:012x} end", xxh3_64(format!("{command:?}").as_bytes()) >> 16), time_limits }
     }
 
     async fn is_noted(&self, client: &Client) -> Result<bool> {
-        Ok(client.schema(&staging_name(Self::TABLE, &self.key)).await?.is_some())
+        Ok(client.schema(&staging_name(Backup::UNFINISHED, &self.key)).await?.is_some())
     }
 
-    async fn note(&self, client: &Client) -> Result<()> {
-        let schema = Schema::new(vec![Field::new("nothing", DataType::Boolean, true)]);
-        make_note(client, Self::TABLE, &self.key, schema.into()).await
+    async fn note(&self, client: &Client, backup: &str) -> Result<()> {
+        if self.is_noted(client).await? {
+            return Ok(());
+        }
+        let schema = Schema::new(vec![Field::new(backup, DataType::Boolean, true)]);
+        make_note(client, Backup::UNFINISHED, &self.key, schema.into()).await
     }
 
     async fn end(self, client: &Client) -> Result<()> {
         if let Some(limits) = &self.time_limits {
             client.put(&["access"], limits).await?;
         }
-        let statement = format!("DROP TABLE IF EXISTS {}", quoted(&staging_name(Self::TABLE, &self.key)));
+        let statement =
+            format!("DROP TABLE IF EXISTS {}", quoted(&staging_name(Backup::UNFINISHED, &self.key)));
         match client.execute(statement.clone()).await {
             Err(error) if error.code == "timeout" => {
                 eprintln!("warning: all is restored; finish with {statement}")

@@ -16,6 +16,8 @@ use crate::correct::Besides;
 use crate::transaction::Deferred;
 use crate::{Caller, Cancellation, Coordinator, Draft, LoadRequest, Role, Rows};
 
+const IN_DOUBT: [&str; 2] = ["outcome_unknown", "catalog_full"];
+
 /// Whatever can lose rows takes the role that may drop a table.
 pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
     match write {
@@ -56,8 +58,12 @@ impl Coordinator {
             {
                 Err(with_advice(Error::transient("outcome_unknown", error.message)))
             }
-            Err(error) if error.is_transient() && !cancellation.is_committing() => {
-                Err(self.disk.fault(Duration::ZERO).await.unwrap_or(with_advice(error)))
+            Err(error)
+                if error.is_transient()
+                    && !cancellation.is_committing()
+                    && !IN_DOUBT.contains(&&*error.code) =>
+            {
+                Err(self.disk.fault(Duration::ZERO).await.unwrap_or(error))
             }
             outcome => outcome.map_err(with_advice),
         }
@@ -292,7 +298,7 @@ fn counted(rows: u64) -> String {
 pub(super) fn with_advice(error: Error) -> Error {
     const ADVICE: &str = "it may have taken effect, so look before you run it again";
     match error.code.as_str() {
-        "outcome_unknown" | "catalog_full" if !error.message.contains(ADVICE) => error.during(ADVICE),
+        code if IN_DOUBT.contains(&code) && !error.message.contains(ADVICE) => error.during(ADVICE),
         _ => error,
     }
 }

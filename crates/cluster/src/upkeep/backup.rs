@@ -40,6 +40,9 @@ pub struct Backup {
     /// The tables that it lacks, since some of their rows had no copy in reach.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<String>,
+    /// The notes of the restores that have not ended, each with the [`Self::identity`] of its backup. No folder's list has these.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unfinished_restores: BTreeMap<String, String>,
     pub views: BTreeMap<String, String>,
     /// Those of them that an admin is known to have made. Older backups do not say.
     pub admins_views: Option<BTreeSet<String>>,
@@ -109,6 +112,12 @@ impl Backup {
     pub const LOAD_ID: &str = "restored from a backup";
     pub const LIST_FILE: &str = "backup.json";
     pub const FORMAT: u32 = 9;
+    /// The note of a restore is a staging table of this name, whose column is named after the backup.
+    pub const UNFINISHED: &str = "unfinished restore";
+
+    pub fn identity(&self) -> String {
+        format!("snapshot {} of {}", self.snapshot, self.cluster)
+    }
 
     /// A restore that sends no receipts has the bare prefix as its load's id.
     pub fn require_receipts(load_id: &str) -> Result<()> {
@@ -308,7 +317,14 @@ impl Coordinator {
         });
         let created = snapshot.projections.values().filter(|it| it.reason.is_none());
         let admins_views = snapshot.views.iter().filter(|(_, view)| view.is_an_admins());
+        let notes = snapshot
+            .tables
+            .values()
+            .filter(|it| is_staged_by_a_load(&it.name) && it.name.starts_with(Backup::UNFINISHED));
         Backup {
+            unfinished_restores: notes
+                .filter_map(|it| Some((it.name.clone(), it.schema.fields().first()?.name().clone())))
+                .collect(),
             admins_views: Some(admins_views.map(|(name, _)| name.clone()).collect()),
             projections: created
                 .map(|it| (it.name.clone(), ballpark_plan::spelled(&it.definition)))

@@ -3,15 +3,12 @@
 //! The catalog does not record where these go. They are put on their partition's homes, which is where an undo has them kept,
 //! or on the next in line for a home that cannot take them. The sweep spares any copy of a file that the history has.
 
-use std::sync::Arc;
-
-use ballpark_catalog::{History, Snapshot, Stored, Worker};
+use ballpark_catalog::{Snapshot, Worker};
 use ballpark_storage::SegmentId;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::repair::{LEAST_CHARGE_BYTES, MENDS_AT_ONCE};
-use super::survey::Survey;
 use super::{Steward, UpkeepStatus};
 use crate::Located;
 use crate::copies::{Fleet, Keep, home_partition};
@@ -33,15 +30,13 @@ impl<F: Fleet> Steward<'_, F> {
             names.iter().filter_map(|name| snapshot.workers.get(*name)).map(|it| &it.host).unique().count()
         };
         let mut spares = Vec::new();
-        for (id, last) in history.departed() {
+        let is_short = |id: &SegmentId| unlisted.get(id).is_none_or(|sources| hosts(sources) < wanted);
+        for (stored, table, last) in history.departed(is_short) {
+            let id = stored.info.id;
             let mut sources = unlisted.get(&id).cloned().unwrap_or_default();
-            if hosts(&sources) >= wanted {
-                continue;
-            }
-            let Some((name, stored)) = in_a_table(id, last, snapshot) else { continue };
             // An inventory from before it left shows it as listed.
             let still_has = |name: &&String| {
-                let seen = survey.workers.get(*name).filter(|seen| seen.version <= last.version);
+                let seen = survey.workers.get(*name).filter(|seen| seen.version <= last);
                 seen.is_some_and(|seen| !seen.is_silent() && !seen.missing.contains(&id))
             };
             sources.extend(stored.holders.iter().filter(still_has));
@@ -65,7 +60,7 @@ impl<F: Fleet> Steward<'_, F> {
             let is_due = |home: &&Worker| {
                 !sources.contains(&&home.name) && seen(home).is_some_and(|it| !it.is_silent())
             };
-            let partition = home_partition(name, stored.info.partition, snapshot.partitions);
+            let partition = home_partition(&table.name, stored.info.partition, snapshot.partitions);
             spares.extend(snapshot.homes_among(partition, can_have).into_iter().filter(is_due).map(|home| {
                 Spare {
                     from: Located::on(id, sources.iter().copied(), snapshot),
@@ -102,24 +97,4 @@ impl<F: Fleet> Steward<'_, F> {
             seen.note_spare(id, self.fleet.now());
         }
     }
-}
-
-/// Whether the worker had one of these segments that no answering worker has.
-pub(super) fn may_have_last_copy(worker: &String, history: &History, survey: &Survey) -> bool {
-    let spares = survey.spares();
-    history.departed().filter(|(id, _)| !spares.contains_key(id)).any(|(id, last)| {
-        let was_seen = survey.workers.get(worker).is_some_and(|seen| seen.unlisted.contains_key(&id));
-        in_a_table(id, last, history.latest()).is_some_and(|(_, it)| was_seen || it.holders.contains(worker))
-    })
-}
-
-/// The present name of the table that had the segment `then`, and the segment.
-fn in_a_table<'a>(
-    id: SegmentId,
-    then: &'a Snapshot,
-    now: &'a Snapshot,
-) -> Option<(&'a String, &'a Arc<Stored>)> {
-    let (table, stored) = then.tables.values().find_map(|table| Some((table.id, table.segments.get(id)?)))?;
-    let table = now.tables.values().find(|it| it.id == table && it.segments.get(id).is_none())?;
-    Some((&table.name, stored))
 }

@@ -30,6 +30,7 @@ pub(super) struct Handicap {
     has_bad_disk: bool,
     /// Those that another coordinator reaches.
     workers_lost: usize,
+    has_full_disk: bool,
 }
 
 /// Fails unless the coordinator of this name could lead. Gives its handicap, and its status if it does lead.
@@ -122,8 +123,12 @@ impl Coordinator {
             losses.truncate(LOOKS_TO_FORGET);
             let runs = losses.make_contiguous().windows(LOOKS_TO_BELIEVE);
             let workers_lost = runs.filter_map(|run| run.iter().min().copied()).max().unwrap_or(0);
-            *self.upkeep.handicap.lock() =
-                Handicap { has_lost_most_workers, has_bad_disk: disk_fault.is_some(), workers_lost };
+            *self.upkeep.handicap.lock() = Handicap {
+                has_lost_most_workers,
+                has_bad_disk: disk_fault.is_some(),
+                workers_lost,
+                has_full_disk: self.disk.is_full(),
+            };
         }
     }
 }

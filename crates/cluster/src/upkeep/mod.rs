@@ -4,6 +4,7 @@
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
 //! - `departed`: copying what only the history has.
+//! - `dismiss`: when a retiring worker may leave.
 //! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
@@ -19,6 +20,7 @@
 mod backup;
 mod compact;
 mod departed;
+mod dismiss;
 mod grow;
 mod leader;
 mod notes;
@@ -157,6 +159,7 @@ impl Coordinator {
         tokio::join!(
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
+            repeat("dismissal", TICK, || steward.dismiss_retired(self.in_use())),
             repeat("compaction", TICK, || steward.compact()),
             repeat("growth", TICK, || steward.grow()),
             self.lay_out(|projection, snapshot| steward.is_lost(projection, snapshot)),

@@ -125,7 +125,7 @@ impl Coordinator {
         let ask = async |(name, address): (&String, &String)| {
             let answer = match *name == self.name {
                 true => Some(self.own_note()),
-                false => self.peers.call(address, &AskInUse).await.ok(),
+                false => self.call_unless_silent(name, address, &AskInUse).await.ok(),
             };
             let last_word = if answer.is_none() { self.last_word_of(name, address).await } else { None };
             (answer, last_word)
@@ -136,8 +136,9 @@ impl Coordinator {
             let mut oldest = answer.as_ref().map(|note| note.oldest_snapshot);
             in_use.uncommitted.extend(answer.into_iter().flat_map(|note| note.uncommitted));
             if let Some(word) = last_word {
-                if word.age() < STALE_AFTER {
-                    oldest = Some(word.reading.as_ref().map(|(oldest, _)| *oldest));
+                let is_fresh = word.age() < STALE_AFTER;
+                oldest = Some(word.reading.as_ref().map(|(oldest, _)| *oldest).filter(|_| is_fresh));
+                if is_fresh {
                     in_use.uncommitted.extend(&word.uncommitted);
                 }
                 in_use.last_words.push(word.clone());

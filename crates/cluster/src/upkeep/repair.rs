@@ -22,7 +22,6 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 
-use super::departed::may_have_last_copy;
 use super::room::Claims;
 use super::survey::{Sighting, Survey};
 use super::{Steward, UpkeepStatus};
@@ -222,7 +221,6 @@ impl<F: Fleet> Steward<'_, F> {
         while done < mends.len() && (done == 0 || self.fleet.now() - began < PASS) {
             done += self.step(&mends[done..], &snapshot).await?;
         }
-        self.dismiss_retired().await?;
         // A segment larger than a second's worth was sent whole, so the next pass waits for the excess.
         let mut sent: BTreeMap<_, u64> = BTreeMap::new();
         for mend in &mends[..done] {
@@ -291,31 +289,6 @@ impl<F: Fleet> Steward<'_, F> {
                 false
             }
         }
-    }
-
-    /// A retiring worker stays until its files have been swept, which waits for their new copies to be seen
-    /// in place. Until then it may turn out to have the last one. Segments that have left their tables are not moved, so
-    /// it also stays for as long as history has those: an undo or an older snapshot may need them. One that is away may only be
-    /// paused or cut off, so it leaves sooner only if others have them too.
-    async fn dismiss_retired(&self) -> Result<()> {
-        let (snapshot, history) = (self.fleet.catalog().known(), self.fleet.catalog().referenced());
-        let is_drained = |worker: &&Worker| {
-            let survey = self.survey.lock();
-            let Some(seen) = survey.workers.get(&worker.name) else { return false };
-            let is_away = seen.is_away(self.fleet.now(), self.options.away_after);
-            let may_have_some = seen.listed > 0
-                || seen.taken.is_none()
-                || seen.unlisted.keys().any(|id| history.contains(id));
-            (!may_have_some || is_away && !may_have_last_copy(&worker.name, &history, &survey))
-                && !snapshot.replicas.has_member(&worker.name)
-                && snapshot.segments().all(|stored| !stored.holders.contains(&worker.name))
-        };
-        let retiring = snapshot.workers.values().filter(|worker| worker.retiring);
-        for worker in retiring.filter(is_drained).collect::<Vec<_>>() {
-            self.fleet.commit(Change::Remove { worker: worker.name.clone() }).await?;
-            tracing::info!(worker = worker.name, "a worker has retired, and can be stopped");
-        }
-        Ok(())
     }
 }
 

@@ -51,6 +51,8 @@ pub(super) struct Sighting {
     pub taken: Option<Stamp>,
     /// Of the snapshot that the last inventory was compared with.
     pub version: u64,
+    /// By that snapshot.
+    pub was_retiring: bool,
     /// How many copies the catalog listed at the last inventory.
     pub listed: usize,
     /// The catalog lists these copies, and the worker does not have them.
@@ -125,6 +127,7 @@ impl Sighting {
 
     fn is_due(&self, worker: &Worker, now: Instant, period: Duration) -> bool {
         self.is_silent()
+            || self.was_retiring != worker.retiring
             || self.answered.is_none_or(|(at, joined)| joined != worker.joined || now - at >= period)
     }
 
@@ -195,7 +198,7 @@ impl<F: Fleet> Steward<'_, F> {
                 }
                 (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
                 sighting.compare(inventory, listed, now);
-                sighting.version = version;
+                (sighting.version, sighting.was_retiring) = (version, worker.retiring);
             }
             None => _ = sighting.silent_since.get_or_insert(now),
         }

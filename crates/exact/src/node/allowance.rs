@@ -103,7 +103,7 @@ impl Spill {
 
     pub fn check_with(&self, other_bytes: u64) -> Result<()> {
         let used = self.files.used_disk_space() + other_bytes;
-        if used == 0 || used <= self.most && free_bytes(&self.dir) >= LEAST_FREE_BYTES {
+        if used == 0 || used <= self.most && has_room_to_spill(&self.dir) {
             return Ok(());
         }
         Err(too_large_to_spill())
@@ -117,6 +117,10 @@ pub fn too_large_to_spill() -> Error {
 
 fn spill_dir(dir: &Path) -> PathBuf {
     dir.join("exact-spill")
+}
+
+pub fn has_room_to_spill(dir: &Path) -> bool {
+    free_bytes(dir) >= LEAST_FREE_BYTES
 }
 
 fn free_bytes(dir: &Path) -> u64 {

@@ -282,7 +282,8 @@ async fn lead(world: &Mutex<World>) {
     let repair = async || {
         fleet.latest().await?;
         steward.survey().await;
-        steward.repair(steward.plan_repairs(&Default::default())).await
+        steward.repair(steward.plan_repairs(&Default::default())).await?;
+        steward.dismiss_retired(async { InUse::default() }).await
     };
     // With no grace at all, a load can be swept from under its feet for ever. That is safe, but never ends.
     let sweep = async || {
