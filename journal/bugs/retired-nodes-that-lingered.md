@@ -14,5 +14,5 @@ A coordinator that was retired while paused served on, unlisted. `cluster add` l
 **Cost.** `cluster down` first asks for the status, for up to 3 s.
 
 **After a kill, and in older clusters (OA11, OA12).** `cluster up` has each worker ask to join only if the catalog still lists it, and notes those that are refused. They exit with status 3. A cluster.json with no `worker_flags`
-gives a new worker the flags that all the others begin with. Three small things were mended with these: the addresses of a cluster with a certificate begin with `https://`, `--trust-disk` has a variable,
+gives a new worker the flags that all the others have, each with its value (a model tester found one cut from it, SG04). Three small things were mended with these: the addresses of a cluster with a certificate begin with `https://`, `--trust-disk` has a variable,
 and an error that cannot be written is no panic. The tests are in tests/defects/test_operators_tools.py.

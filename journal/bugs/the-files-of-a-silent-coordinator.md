@@ -8,6 +8,7 @@
 
 **Fix.** Each coordinator leaves a note with three workers (`upkeep/notes`). One that is cut off goes on renewing it. If it is no longer renewed, the files that it covers are kept until the coordinator's address refuses
 connections, it is retired, a disk is down to its reserve, or a day has passed. A pause cannot be told from a lost machine, so some limit must be. Keeping every file while any coordinator is silent would need no notes, but one lost machine would then fill the disks.
+A leader whose history does not go back to the note keeps the files that are on the disks when it reads that. At first it kept every file, which a model tester found (SG03).
 
 **Test.** tests/defects/test_silent_coordinators.py.
 

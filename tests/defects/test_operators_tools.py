@@ -35,6 +35,32 @@ def test_a_table_with_a_lost_segment_does_not_keep_the_others_from_a_backup(up):
     assert other.sql("SELECT COUNT(*) FROM kept") == [[20]]
 
 
+def test_SG02_a_backup_keeps_the_rows_of_a_table_that_took_the_name_of_one_left_out(up):
+    cluster = up(ONE)
+    kept, backup = folder(cluster, "worker-0") / "segments", cluster.folder / "backup"
+
+    def load(table, rows):
+        before = set(kept.iterdir())
+        cluster.load(table, rows)
+        return set(kept.iterdir()) - before
+
+    def lose(segments):
+        cluster.kill("worker-0")
+        for file in segments:
+            file.unlink()
+        cluster.start("worker-0")
+
+    load("other", ids(0, 5))
+    lose(load("t", ids(0, 10)))
+    rebuilt = load("rebuilt", ids(0, 1000))
+    assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr
+    cluster.sql("DROP TABLE t")
+    cluster.sql("ALTER TABLE rebuilt RENAME TO t")
+    lose(rebuilt | load("t", ids(1000, 1005)))
+    assert "the earlier backup stays" in cluster.run("backup", backup, check=False).stderr
+    assert {file.name for file in rebuilt} <= {file.name for file in (backup / "segments").iterdir()}
+
+
 def test_a_refused_restore_leaves_no_table(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT DATE '2026-01-01' AS day", "--time-column day")
@@ -100,12 +126,14 @@ def test_OA11_a_retired_worker_stays_away_after_the_cluster_was_killed(up):
 
 
 def test_OA12_a_worker_that_is_added_to_an_older_cluster_has_the_flags_of_the_others(up):
-    cluster = up(f"{ONE} --worker-flag=--memory=700")
+    cluster = up("--workers 2 --partitions 1 --worker-flag=--memory=700")
     described = json.loads((cluster.dir / "cluster.json").read_text())
     del described["worker_flags"]
+    for worker, mebibytes in zip(described["nodes"][-2:], ["70", "90"], strict=True):
+        worker["flags"] += ["--shuffle-memory", mebibytes]
     (cluster.dir / "cluster.json").write_text(json.dumps(described))
     cluster.manage("add")
-    assert cluster.nodes["worker-1"]["flags"] == ["--memory=700"]
+    assert cluster.nodes["worker-2"]["flags"] == ["--memory=700"]
 
 
 def test_a_cluster_with_a_certificate_has_https_addresses(up, tmp_path):

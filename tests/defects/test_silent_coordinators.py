@@ -4,7 +4,7 @@ from contextlib import closing
 
 import psycopg
 from harness import eventually
-from test_sick_disks import faulty, ids, segments, workers  # noqa: F401
+from test_sick_disks import faulty, ids, segments, status, workers  # noqa: F401
 
 TWO = "--workers 2 --partitions 64 --coordinators 2 --layout fixed --coordinator-flag=--history-seconds=1"
 TEXTS = "SELECT range AS id, md5(range::VARCHAR) || md5((-range)::VARCHAR) AS s FROM range(1500000)"
@@ -72,3 +72,19 @@ def test_the_files_of_a_transaction_go_once_its_coordinator_is_dead(up):
     cluster.kill("coordinator-1")
     db.close()
     eventually(lambda: written.isdisjoint(files(cluster)))
+
+
+def test_SG03_a_leader_that_has_restarted_keeps_only_the_older_files_for_a_paused_coordinator(up):
+    cluster = up(TWO)
+    cluster.load("t", ids(0, 10))
+    needed, pinned = files(cluster), status(cluster)["snapshot"]
+    with cluster.http("GET", f"/v1/pins/{pinned}", url=cluster.urls[1]):
+        cluster.pause("coordinator-1")
+        cluster.sql("DROP TABLE t")
+        checkpoints = cluster.dir / "catalog/checkpoints"
+        eventually(lambda: any(it.name.isdigit() and int(it.name) > pinned for it in checkpoints.iterdir()))
+        cluster.kill("coordinator-0")
+        cluster.start("coordinator-0")
+        eventually(lambda: cluster.run("query", "SELECT 1", check=False).returncode == 0)
+        sweep_a_later_table(cluster)
+        assert needed <= files(cluster)

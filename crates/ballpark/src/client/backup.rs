@@ -134,13 +134,21 @@ fn leave_out(
     earlier: Option<&Backup>,
 ) -> Result<Option<Error>> {
     let Some(cause) = unread.values().next().cloned() else { return Ok(None) };
-    backup.tables.retain(|table| !unread.contains_key(&table.definition.name));
+    let unsaved = backup.tables.extract_if(.., |table| unread.contains_key(&table.definition.name));
+    let unsaved: HashSet<_> = unsaved.flat_map(|table| table.segments).collect();
     backup.left_out = unread.into_keys().collect();
     let names = backup.left_out.iter().join(", ");
     if backup.tables.iter().all(|table| table.segments.is_empty()) {
         return Err(cause.during(names));
     }
-    if earlier.is_some_and(|earlier| !backup.left_out.is_subset(&earlier.left_out)) {
+    // One that was saved then may since have taken the name of one that was not.
+    let is_saved_again = |old: &BackedUpTable| {
+        backup.tables.iter().any(|it| it.definition.name == old.definition.name)
+            && !old.segments.iter().any(|id| unsaved.contains(id))
+    };
+    if earlier
+        .is_some_and(|it| !backup.left_out.is_subset(&it.left_out) || !it.tables.iter().all(is_saved_again))
+    {
         let advice = "to save the other tables, back up into a new folder";
         return Err(cause.during(format!("{names} cannot be read, so the earlier backup stays; {advice}")));
     }

@@ -33,9 +33,9 @@ pub struct Manifest {
     pub token: String,
     pub tokens: FirstTokens,
     pub copies: u32,
-    /// What a worker that is added begins with. If it is empty, the flags with which all the others begin.
+    /// What a worker that is added begins with. If it is absent, the flags that all the others have.
     #[serde(default)]
-    pub worker_flags: Vec<String>,
+    pub worker_flags: Option<Vec<String>>,
     pub nodes: Vec<Node>,
     /// Written so that a folder can tell that it has been moved or copied.
     #[serde(default)]
@@ -196,7 +196,7 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> + Clone {
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
@@ -226,13 +226,16 @@ impl Manifest {
 
     /// Earlier releases recorded a `--worker-flag` only with each worker.
     fn flags_for_a_new_worker(&self) -> Vec<String> {
-        let mut others = self.with_role(Role::Worker).map(|worker| &worker.flags);
-        let first = others.next().filter(|_| self.worker_flags.is_empty());
-        let Some(first) = first else { return self.worker_flags.clone() };
-        let is_common = |(at, flag): &(usize, &String)| {
-            !flag.starts_with("--advertise") && others.clone().all(|its| its.get(*at) == Some(flag))
-        };
-        first.iter().enumerate().take_while(is_common).map(|(_, flag)| flag.clone()).collect()
+        self.worker_flags.clone().unwrap_or_else(|| {
+            let with_values = |worker: &Node| {
+                Vec::from_iter(worker.flags.chunk_by(|_, next| !next.starts_with("--")).map(<[_]>::to_vec))
+            };
+            let each = Vec::from_iter(self.with_role(Role::Worker).map(with_values));
+            let is_common = |flag: &&Vec<String>| {
+                !flag[0].starts_with("--advertise") && each.iter().all(|its| its.contains(flag))
+            };
+            each.iter().take(1).flatten().filter(is_common).flatten().cloned().collect()
+        })
     }
 
     pub fn credentials(&self) -> PathBuf {

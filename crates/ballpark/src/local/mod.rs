@@ -217,8 +217,16 @@ impl Up {
         if workers as usize >= CROWDED * crate::node::cores() {
             worker_flags.push("--crowded".into());
         }
-        let mut cluster =
-            Manifest { urls: vec![], token, tokens, copies, worker_flags, nodes: vec![], dir, moved: None };
+        let mut cluster = Manifest {
+            urls: vec![],
+            token,
+            tokens,
+            copies,
+            worker_flags: Some(worker_flags),
+            nodes: vec![],
+            dir,
+            moved: None,
+        };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }

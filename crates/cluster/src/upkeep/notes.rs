@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use super::InUse;
 use crate::Coordinator;
-use crate::copies::{Fleet, with};
+use crate::copies::{Fleet, TakeInventory, with};
 
 const KEEPERS: usize = 3;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
@@ -86,13 +86,15 @@ pub(crate) struct LastWord {
     uncommitted: HashSet<SegmentId>,
     /// Its oldest snapshot, and the history as it was when the note was first read.
     reading: Option<(u64, Arc<History>)>,
+    /// Every file that there was then, if that history does not go back to the snapshot.
+    on_disks: HashSet<SegmentId>,
 }
 
 impl LastWord {
     pub fn covers(&self, id: &SegmentId) -> bool {
-        let may_read =
-            |(oldest, history): &(u64, Arc<History>)| *oldest < history.oldest() || history.contains(id);
-        self.uncommitted.contains(id) || self.reading.as_ref().is_some_and(may_read)
+        self.uncommitted.contains(id)
+            || self.on_disks.contains(id)
+            || self.reading.as_ref().is_some_and(|(_, history)| history.contains(id))
     }
 
     fn age(&self) -> Duration {
@@ -165,14 +167,30 @@ impl Coordinator {
         let known = self.upkeep.notes.silent.lock().get(name).cloned();
         let is_news = |age| known.as_ref().is_none_or(|it| age < STALE_AFTER || age + STALE_AFTER < it.age());
         let newest = notes.min_by_key(|(age, _)| *age).filter(|(age, _)| is_news(*age));
+        let (history, oldest) =
+            (self.catalog.referenced(), newest.as_ref().and_then(|it| it.1.oldest_snapshot));
+        let on_disks = match oldest.is_some_and(|oldest| oldest < history.oldest()) {
+            true => self.files_on_disks().await,
+            false => HashSet::new(),
+        };
         let word = newest.map(|(age_then, note)| LastWord {
             read: Instant::now(),
             age_then,
             uncommitted: note.uncommitted.into_iter().collect(),
-            reading: note.oldest_snapshot.map(|oldest| (oldest, self.catalog.referenced())),
+            reading: note.oldest_snapshot.map(|oldest| (oldest, history)),
+            on_disks,
         });
         // A firewall refuses too, but then the note is still renewed.
         word.map(Arc::new).or(known).filter(|it| it.age() < if is_refused { STALE_AFTER } else { KEPT_FOR })
+    }
+
+    async fn files_on_disks(&self) -> HashSet<SegmentId> {
+        let snapshot = self.catalog.known();
+        let asked = snapshot
+            .workers
+            .values()
+            .map(|it| self.call_unless_silent(&it.name, &it.address, &TakeInventory));
+        join_all(asked.collect_vec()).await.into_iter().flatten().flat_map(|it| it.segments).collect()
     }
 
     fn own_note(&self) -> Note {
