@@ -296,3 +296,14 @@ def test_PG11_undoing_the_last_day_of_a_confirmed_jump_leaves_the_rest_confirmed
     eventually(lambda: ids(cluster, "t")[0] == 700)
     cluster.run("undo", "t", "last")
     assert ids(cluster, "t")[0] == 700
+
+
+def test_RF09_an_undo_does_not_count_an_expiry_again_from_a_stray_row(up):
+    cluster = up(SMALL)
+    load(cluster, [89, *range(94, 101)], "--load-id first")
+    retain(cluster, 10)
+    eventually(lambda: ids(cluster, "t")[0] == 94)
+    load(cluster, [*range(1, 41), 80])
+    eventually(lambda: ids(cluster, "t")[0] == 94)
+    cluster.run("undo", "t", "first")
+    assert ids(cluster, "t") == [*range(30, 41), 80]
