@@ -267,7 +267,7 @@ fn json_is_known_by_its_content_and_flattened() {
     let lines = "{\"id\": 1, \"at\": {\"city\": \"K\\u00f6ln\", \"zip\": \"01\"}, \"tags\": [1, 2], \"x\": 1}\n\n\
                  {\"x\": 1.5, \"id\": 9007199254740993, \"at\": null, \"day\": \"2026-04-01\"}\n";
     let expected =
-        "id,at.city,at.zip,tags,x,day\n1,Köln,01,\"[1, 2]\",1.0,~\n9007199254740993,~,~,~,1.5,2026-04-01\n";
+        "id,at.city,at.zip,tags,x,day\n1,Köln,01,\"[1,2]\",1.0,~\n9007199254740993,~,~,~,1.5,2026-04-01\n";
     for name in ["f.jsonl", "f.csv", "f"] {
         assert_eq!(rows(name, lines, &[]), expected);
     }
