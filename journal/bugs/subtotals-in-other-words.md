@@ -12,6 +12,9 @@
 
 A word that only its sums mark must show 15 bits, and not 5.5, since every value of every field is a candidate.
 
+A tester of these fixes found that `--null 00000000` took real zeros (PG01), that a `ROLLUP` with `MIN(day)` passed for a payment (PG02), and that
+days such as `20260128` and a short price list were refused (PG03, PG15). Those are mended. A ledger with no dates is still refused: it looks just like OF02.
+
 **Tests.** tests/defects/test_lookalikes.py, which also loads 400 small files of chance sums.
 
 **Cost.** A ledger with no dates, or a long table whose `gross` follows each `net` and `tax`, needs `--totals keep`. The amounts of each file's first 1,024 rows are parsed once more.

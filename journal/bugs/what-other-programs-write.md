@@ -19,4 +19,4 @@
 
 **Cost.** None.
 
-**What is left.** `"C:\\dir, old"` alone is sound CSV with either meaning, and is read as RFC 4180 says. [Later loads](one-load-forgot-another.md) are held to the earlier ones.
+**What is left.** `"C:\\dir, old"` alone is sound CSV with either meaning, and is read as RFC 4180 says. [Later loads](one-load-forgot-another.md) are held to the earlier ones' folders.

@@ -168,12 +168,23 @@ def test_FE06_a_sync_whose_filter_moves_on_goes_on(cluster, tmp_path):
     assert "--where left out" in refusal(cluster, "sync", "t", tmp_path, "--skip", "day")
 
 
-def test_FD04_a_later_file_is_read_with_the_escapes_of_the_earlier(cluster, loads):
-    assert loads('i,s\n1,"C:\\\\dir, old"\n2,"5\\" pipe"\n')
-    assert loads('i,s\n0,"C:\\\\dir, old"\n')
-    assert cluster.sql("SELECT DISTINCT s FROM t WHERE i < 2") == [["C:\\dir, old"]]
-    assert loads('i,s\n0,"\\\\host, old"\n', "--replace")
-    assert value(cluster, "SELECT s FROM t") == "\\\\host, old"
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ["v > 10 AND k = 'x'", "--merge-schema"],
+        ["v > 11", "--skip", "k"],
+        ["w > 10", "--rename", "v=w", "--follow-deletions"],
+    ],
+    ids=["added", "skipped", "renamed"],
+)
+def test_PG14_a_sync_whose_filter_is_no_wider_goes_on_after_a_change_of_columns(cluster, tmp_path, flags):
+    write(tmp_path / "a.csv", "id,v\n1,10\n2,25\n3,31\n")
+    cluster.run("sync", "t", tmp_path, "--where", "v > 10")
+    write(tmp_path / "b.csv", "id,v\n4,15\n" if "--rename" in flags else "id,v,k\n4,15,x\n")
+    if "--rename" in flags:
+        cluster.sql("ALTER TABLE t RENAME COLUMN v TO w")
+    cluster.run("sync", "t", tmp_path, "--where", *flags)
+    assert tables(cluster) == {"t": 3}
 
 
 @pytest.mark.parametrize("spellings", [("1", "01"), ("01", "1")])

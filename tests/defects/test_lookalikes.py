@@ -12,14 +12,14 @@ def cluster(module_up):
     return module_up("--workers 1")
 
 
-@pytest.mark.parametrize("order", ["01234", "03124"])
-def test_FE05_OF18_payments_that_settle_invoices_are_data(cluster, tmp_path, order):
+@pytest.mark.parametrize(("order", "dash"), [("01234", "-"), ("03124", "-"), ("02134", "")])
+def test_FE05_OF18_payments_that_settle_invoices_are_data(cluster, tmp_path, order, dash):
     lines = ["id,day,kind,shipment,amount"]
     for n in range(1, 21):
         a, b = 317 + 13 * n, 542 + 29 * n
         lines += [f"{3 * n},2026-01-{n:02},invoice,A{n},{a}", f"{3 * n + 1},2026-01-{n:02},invoice,B{n},{b}"]
         lines += [f"{3 * n + 2},2026-02-{n:02},payment,,{a + b}"]
-    lines = [",".join(line.split(",")[int(at)] for at in order) for line in lines]
+    lines = [",".join(line.split(",")[int(at)] for at in order).replace("-", dash) for line in lines]
     (file := tmp_path / "ledger.csv").write_text("\n".join(lines) + "\n")
     cluster.run("load", f"ledger{order}", file)
     assert cluster.sql(f"SELECT COUNT(*) FROM ledger{order}") == [[60]]
@@ -61,6 +61,11 @@ REPORTS = {
     "french": ("region,customer,amount", "{group},C{i},{x}", "{group},Sous-total,{x}"),
     "czech": ("region,customer,amount", "{group},C{i},{x}", "{group},Mezisoučet,{x}"),
     "first_field": ("customer,amount", "C{line},{x}", "Carried forward,{x}"),
+    "rollup": (
+        "region,customer,first,top,amount",
+        "{group},C{i},20{k}-01-0{i},P{i},{x}",
+        "{group},,20{k}-01-01,P1,{x}",
+    ),
     "dated": ("day,customer,amount", "20{k}-01-01,C{i},{x}", "20{k}-01-01,Välisumma,{x}"),
 }
 
@@ -97,6 +102,7 @@ def test_names_that_recur_beside_small_numbers_are_data(cluster, tmp_path):
     ("mark", "same", "other"),
     [
         ("-99.9", "-99.90", "-99.99"),
+        ("00000000", "00000000", "0"),
         ("-999.0", "-999", "-9990"),
         ("-999", "-9.990000000000000000e+02", "1.25"),
         ("999999999999999999", "999999999999999999", "999999999999999998"),
@@ -144,3 +150,13 @@ def test_OF17_a_last_row_of_sums_may_begin_with_a_number(cluster, tmp_path, colu
     assert "--totals" in cluster.run("load", table, file, check=False).stderr
     cluster.run("load", table, file, "--totals", "skip")
     assert cluster.sql(f"SELECT COUNT(*) FROM {table}") == [[count]]
+
+
+def test_PG08_a_list_with_half_an_emoji_loads(cluster):
+    cluster.run("load", "halves", "-", input=json.dumps({"id": 1, "tags": ["a", "cut \ud83d"]}))
+    assert cluster.sql("SELECT tags->>0 FROM halves") == [["a"]]
+
+
+def test_PG15_a_short_price_list_is_data(cluster):
+    cluster.run("load", "prices", "-", input="months,price\n1,19.99\n2,39.98\n3,59.97\n6,119.94\n12,239.88\n")
+    assert cluster.sql("SELECT COUNT(*) FROM prices") == [[5]]

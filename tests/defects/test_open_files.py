@@ -32,8 +32,9 @@ def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
         ("FE07", "id,rate\n1,2.5\n2,2.10\n3,2.25\n4,3.2\n"),
         ("FE08", "city,brand,eur\nParis,Shell,1.79\nParis,Total,1.81\nLyon,Shell,1.75\nLyon,Total,1.77\n"),
         ("LC02", "Our staff\n\nAda\nBo\n"),
+        ("PG03", "kind,eur\nbill,317.15\nbill,542.29\npaid,859.44\nbill,120.07\nbill,33.50\npaid,153.57\n"),
     ],
-    ids=["FE07", "FE08", "LC02"],
+    ids=["FE07", "FE08", "LC02", "PG03"],
 )
 def test_data_that_looks_like_something_else_loads(cluster, bug, text):
     if not accepts(cluster, "load", bug.lower(), "-", input=text):

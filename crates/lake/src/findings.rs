@@ -27,8 +27,6 @@ pub(crate) enum Finding {
     Notations(u64),
     /// It was at this place among the table's columns, where a renaming leaves it. Only the record has these.
     Place(String, usize),
-    /// A backslash escaped the quotes of its CSV.
-    Escapes,
     /// A hash of the `--where` that may have left out rows. This alone is of its file, and not of the whole load.
     Filter(u64),
     /// What that is the hash of. It may be long, so only one file of a load has it.
@@ -41,9 +39,7 @@ impl Finding {
             Self::Untyped(name) | Self::MaybeVersions(name) | Self::Settled(name) | Self::Unit(name, _) => {
                 Some(name)
             }
-            Self::Notations(_) | Self::Place(..) | Self::Escapes | Self::Filter(_) | Self::FilterText(_) => {
-                None
-            }
+            Self::Notations(_) | Self::Place(..) | Self::Filter(_) | Self::FilterText(_) => None,
         }
     }
 
@@ -161,7 +157,7 @@ impl Findings {
 
     /// Those that hold of a table even once all its rows are replaced.
     pub fn of_types(mut self) -> Self {
-        self.0.retain(|it| !matches!(it, Finding::Unit(..) | Finding::Escapes));
+        self.0.retain(|it| !matches!(it, Finding::Unit(..)));
         self
     }
 

@@ -138,9 +138,9 @@ pub struct Cell<'a> {
 }
 
 impl Cell<'_> {
-    fn as_json(&self, column: &Column) -> Result<Cow<'_, str>> {
+    fn as_json(&self, column: &Column) -> Cow<'_, str> {
         let is_null = || column.nulls.iter().any(|null| null == self.text.trim_ascii());
-        if is_null() { Ok(Cow::Borrowed(&self.text)) } else { ballpark_sql::compact_json(self.json) }
+        if is_null() { Cow::Borrowed(&self.text) } else { ballpark_sql::compact_json(self.json) }
     }
 }
 
@@ -197,9 +197,7 @@ pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
                 _ => column.logical_type == Some(LogicalType::Json),
             };
             let of_json = cells.iter().take_while(|_| is_json);
-            let json: Vec<_> = of_json
-                .map(|cell| cell.as_ref().map(|it| it.as_json(column)).transpose())
-                .collect::<Result<_>>()?;
+            let json: Vec<_> = of_json.map(|cell| Some(cell.as_ref()?.as_json(column))).collect();
             let text = |row: usize| Some(&*cells[row].as_ref()?.text);
             let values = (0..cells.len()).map(|row| if is_json { json[row].as_deref() } else { text(row) });
             // Whichever notation the strings have, a number of JSON has a decimal point.

@@ -198,8 +198,11 @@ fn significant_digits(plain: &str) -> String {
 impl<'r> PrimitiveReader<'r> {
     fn new(column: &'r Column, is_plain: &'r dyn Fn(usize) -> bool) -> Self {
         let number = |plain: &str| Some((plain.parse().ok()?, significant_digits(plain)));
-        let marks = column.nulls.iter().filter(|_| column.data_type.is_numeric());
-        let null_numbers = marks.filter_map(|it| number(it).or_else(|| number(&column.notation.number(it)?)));
+        let marks = column.nulls.iter().filter(|it| column.data_type.is_numeric() && !is_code(it));
+        let null_numbers = marks.filter_map(|it| match column.notation.has_plain_points() {
+            true => number(it),
+            false => number(&column.notation.number(it)?),
+        });
         Self { column, is_plain, null_numbers: null_numbers.filter(|it| f64::is_finite(it.0)).collect() }
     }
 

@@ -128,7 +128,7 @@ fn survey_to(
         field_names: Vec::new(),
         stage,
         has_semicolons: None,
-        has_escapes: options.earlier.0.contains(&Finding::Escapes),
+        has_escapes: false,
     };
 
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
@@ -142,8 +142,7 @@ fn survey_to(
         return too_little();
     }
     require_content(listing, &sample, &looks, table.is_some() || !options.types.is_empty())?;
-    let shows_escapes = looks.iter().any(|look| look.has_escapes);
-    reading.has_escapes |= shows_escapes;
+    reading.has_escapes = looks.iter().any(|look| look.has_escapes);
     reading.options.spare_namesakes(looks.iter().map(Look::names));
     if looks.iter().any(|look| look.has_empty_rows) {
         reading.options.text.empty_rows.get_or_insert(Treatment::Skip);
@@ -173,7 +172,7 @@ fn survey_to(
             .collect(),
         trims_unasked: looks.iter().any(|look| look.trims_unasked),
         lacks_types: false,
-        findings: Findings(shows_escapes.then_some(Finding::Escapes).into_iter().collect()),
+        findings: Findings::default(),
     };
     let is_made_text = |name: &str| {
         let known =

@@ -176,9 +176,10 @@ fn minified(json: &str) -> Result<String> {
 }
 
 /// Valid JSON as a load stores it. Unlike [`minified`], it keeps every digit.
-pub fn compact_json(json: &str) -> Result<Cow<'_, str>> {
+pub fn compact_json(json: &str) -> Cow<'_, str> {
     let is_compact = !json.bytes().any(|byte| byte.is_ascii_whitespace() || byte == b'\\');
-    Ok(if is_compact { json.into() } else { respelled(json, str::to_string)?.into() })
+    // Half of a surrogate pair has no other spelling.
+    if is_compact { json.into() } else { respelled(json, str::to_string).map_or(json.into(), Cow::Owned) }
 }
 
 /// It goes token by token, since a parsed tree would lose repeated keys and the digits of long integers.

@@ -65,9 +65,12 @@ impl Rechecked {
             // The table may have gained columns since.
             options.merge_schema = true;
             let entries = files.iter().filter_map(entry).collect_vec();
+            // The flags may name columns that only the new files have.
+            let new = listing.files.iter().filter(|it| !loaded.contains_key(it.name()));
+            let surveyed = files.iter().chain(new).cloned().collect_vec();
             let (table, listing) = (client.schema(&target.table).await?, listing.clone());
             let find = move |depth| -> Result<_> {
-                let reading = survey(&listing, &files, &options, table.as_ref(), depth)?.reading;
+                let reading = survey(&listing, &surveyed, &options, table.as_ref(), depth)?.reading;
                 for file in &files {
                     if reading.takes_any(file.clone())? {
                         return Ok(Some(file.name().to_string()));

@@ -151,10 +151,12 @@ async fn catch_up(
     let stale = match stale.first() {
         Some((name, _)) if present.contains_key(*name) => Some((name.to_string(), "has changed")),
         Some((name, _)) => Some((name.to_string(), "is no longer at the source")),
-        None => {
-            let incomplete = rechecked.find_incomplete(client, target, &listing, &loaded).await?;
-            incomplete.map(|name| (name, "another --where left out rows of it"))
-        }
+        None => match rechecked.find_incomplete(client, target, &listing, &loaded).await {
+            Err(error) if *follow_deletions && !error.is_transient() => {
+                Some(("A file".into(), "may have rows that another --where left out"))
+            }
+            incomplete => incomplete?.map(|name| (name, "another --where left out rows of it")),
+        },
     };
     match &stale {
         None => files.retain(|file| !loaded.contains_key(file.name())),

@@ -70,13 +70,14 @@ impl Others<'_> {
     }
 
     /// The amounts of a row that does not stand out, but for a key such as a year that these rows have too. There are none if
-    /// it begins with a date of its own, or has only one number and no name before it.
+    /// it begins with a date of its own, or with a number that too few others bear out.
     fn own_amounts(&self, cells: &[&str], mark: DecimalMark) -> Vec<(usize, f64)> {
         let is_own =
             |&field: &usize| self.at_hand.clone().any(|row| self.rows.cell(row, field) != cells[field]);
         let own = amounts_in(cells, mark).filter(|it| is_own(&it.0)).collect_vec();
-        let may_be_totals =
-            |first: usize| !is_number_or_date(cells[first]) || own.len() > 1 && own[0].0 == first;
+        let may_be_totals = |first: usize| {
+            !is_number_or_date(cells[first]) || own.len() > 1 && own[0].0 == first && self.len() >= MANY_TERMS
+        };
         let first = (0..cells.len()).find(|field| !is_number_or_date(cells[*field]) || is_own(field));
         if first.is_some_and(may_be_totals) { own } else { Vec::new() }
     }

@@ -30,7 +30,7 @@ pub struct Shape {
     /// The columns of amounts. One that can be read in two ways is there twice.
     pub measures: Vec<(usize, DecimalMark)>,
     pub texts: Fields,
-    /// Those of the texts that have only dates.
+    /// The fields that have only dates, even as `20260128`.
     pub dates: Fields,
 }
 
@@ -43,10 +43,17 @@ impl Shape {
             let read =
                 |mark| Some((mark, cells.iter().map(|it| amount(it, mark)).collect::<Option<Vec<_>>>()?));
             let readings = MARKS.into_iter().filter_map(read).dedup_by(|a, b| a.1 == b.1).collect_vec();
+            let bit = Fields::checked_shl(1, field as u32).unwrap_or(0);
+            let is_date = |cell: &&str| match readings.is_empty() {
+                true => is_number_or_date(cell),
+                false => matches!(
+                    cell.as_bytes(),
+                    [b'1' | b'2', b'9' | b'0', _, _, b'0' | b'1', _, b'0'..=b'3', _]
+                ),
+            };
+            dates |= if !cells.is_empty() && cells.iter().all(is_date) { bit } else { 0 };
             if readings.is_empty() {
-                let bit = Fields::checked_shl(1, field as u32).unwrap_or(0);
                 texts |= bit;
-                dates |= if cells.iter().all(|it| is_number_or_date(it)) { bit } else { 0 };
             } else if !cells.is_empty() {
                 measures.extend(readings.into_iter().map(|(mark, _)| (field, mark)));
             }
@@ -104,7 +111,9 @@ impl Row {
     /// Whether it lacks the key, and is no event. A payment that settles the invoices above is one: it has a date, and more than
     /// a label of its own. The numbers before the key count as one, since they may be sums.
     pub fn may_sum_over(&self, key: usize, texts: Fields) -> bool {
-        let changed = self.changed & (((1 << key) - 1) | texts);
+        let before = self.changed & ((1 << key) - 1);
+        // If the keys before are those of its group, the texts after may be the group's first and last.
+        let changed = if before == 0 { 0 } else { before | self.changed & texts };
         self.lacks(key)
             && (self.has_label || (changed & texts).count_ones() + u32::from(changed & !texts != 0) < 2)
     }
