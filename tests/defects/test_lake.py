@@ -1832,7 +1832,7 @@ def test_a_string_keeps_its_quotes_in_a_column_that_is_named_json(up, tmp_path):
     cluster, values = up(SMALL), [{"c": 1}, '{"c": 2}', "abc", "123", 123, "-"]
     file = write(tmp_path / "a.json", "\n".join(json.dumps({"id": n, "p": p}) for n, p in enumerate(values)))
     cluster.run("load", "t", file, "--type", "p=JSON", "--null", "-")
-    assert column(cluster, "SELECT p FROM t ORDER BY id") == [*map(json.dumps, values[:-1]), None]
+    assert column(cluster, "SELECT p FROM t ORDER BY id") == ['{"c":1}', *map(json.dumps, values[1:-1]), None]
     assert column(cluster, "SELECT p->>'c' FROM t ORDER BY id") == ["1"] + [None] * 5
     cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace")
     assert column(cluster, "SELECT p FROM t WHERE id = 2") == ["abc"]
