@@ -57,3 +57,11 @@ A daily table that turns monthly needs three confirmations. Such an undo reads t
 RF08: the second of two undos did not know that the first had counted an expiry anew from its own load's day. It now replays whenever an expiry and then an undo have followed its load.
 OF15: a stray that was loaded before the real rows became the first reckoning. That is now checked against the present rows too.
 A model tester of these fixes found that three late rows still made a table of three days look sparse (PG09), and that runs of two weeks were held (PG12). Both rules were narrowed.
+
+**After these fixes** 496 random histories of loads, undos and expiries lost and doubled no row. They include the 13 that had lost rows before.
+In five others, undoing a much older first load left the real days held as a jump. `ballpark status` shows that, and no row is lost.
+
+**PG10 and PG11 are open for lack of time.** No fix was built. By the code, `Coordinator::confirmation` keeps a day that no row precedes (PG10).
+It cannot just ignore such a day: a restore brings back a table's pace by confirming its earlier days, whose rows may have expired.
+A restore could give all its days in one statement. Only the last would then need a row.
+`over_confirmed_jumps` wants a row of the very day that was confirmed (PG11). It could take the last day of that jump that had rows when it was confirmed, and still has.
