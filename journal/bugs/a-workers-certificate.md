@@ -31,16 +31,17 @@ No request was forged.
 
 The key of resume tokens and of PostgreSQL's cancels was in every mirror. It is now derived from that and from the coordinators' own key: `test_W29_*` in tests/defects/test_revocations.py.
 
-Three more of its powers are gone.
+Two more of its powers are gone.
 
 | It could | Fix | Test |
 |---|---|---|
 | Answer at a stopped coordinator's address: vouch for a log, or take and drop its history | Requests between coordinators go over a connection that takes only the coordinators' certificate | `a_workers_key_*` in crates/transport/tests/links.rs |
 | Displace a running worker, by its disk's identity, which every mirror has | A newcomer is refused while that worker answers from another folder | tests/defects/test_worker_keys.py |
-| Stop every coordinator with a false mirror or false marks | Marks are signed, and a fork must show in a signed record (`witness/evidence.rs`) | The same |
 
-That costs one more connection between two coordinators, and 32 bytes in each message of marks. A coordinator believes unsigned words until it knows of a change that was acknowledged under its own key,
-since a rollback just after an upgrade or a change of keys must still be noticed. Folders are told apart by when they were made, which some file systems do not say.
+That costs one more connection between two coordinators. Folders are told apart by when they were made, which some file systems do not say.
+
+**Tried and undone.** `98dc5155` believed only signed marks and forks, so that a false mirror stopped nothing. But a true history under earlier keys looks just like a forgery, and a model tester
+got exact answers without an acknowledged load (LG01). That is worse than a stop. `test_LG01_*` guards it.
 
 **What is left, and why.** A worker is added by starting it with the shared key, and nothing else. So whoever has the key can start workers on as many hosts as there are copies, and is given segments and shuffled rows like any
 other. No check of single requests can keep rows from it while that holds. `test_W29_a_workers_key_does_not_make_another_worker` shows it.

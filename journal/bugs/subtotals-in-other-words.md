@@ -13,7 +13,7 @@
 A word that only its sums mark must show 15 bits, and not 5.5, since every value of every field is a candidate.
 
 A tester of these fixes found that `--null 00000000` took real zeros (PG01), that a `ROLLUP` with `MIN(day)` passed for a payment (PG02), and that
-days such as `20260128` and a short price list were refused (PG03, PG15). Those are mended. A ledger with no dates is still refused: it looks just like OF02.
+days such as `20260128` and a short price list were refused (PG03, PG15). Those are mended, as are two that the mends brought: a mark with a currency (LG02), and `MAX(day)` before the key (LG03). A ledger with no dates is still refused: it looks just like OF02.
 
 **Tests.** tests/defects/test_lookalikes.py, which also loads 400 small files of chance sums.
 

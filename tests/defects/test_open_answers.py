@@ -50,3 +50,8 @@ def test_W23_sqlalchemy_divides_integers_without_a_fraction(cluster):
 )
 def test_W73_sound_sql_is_answered(cluster, sql):
     expect(answer(cluster, sql) == [[7]])
+
+
+def test_QG02_a_tables_alias_may_be_the_name_of_a_column(cluster):
+    cluster.load("u", "SELECT 1 AS k, 'x' AS a, 'y' AS b")
+    expect(answer(cluster, "SELECT COUNT(*) FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.k = a.k)") == [[1]])

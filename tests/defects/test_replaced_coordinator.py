@@ -24,7 +24,8 @@ def with_moved(command, *flags):
 def count(cluster, url):
     """Or the refusal."""
     try:
-        return cluster.sql("SELECT COUNT(*) FROM t", url=url)[0][0]
+        last = cluster.last("SELECT COUNT(*) FROM t", url=url)
+        return last["rows"][0][0] if last["state"] == "exact" else str(last["error"])
     except (Refused, OSError) as refusal:
         return str(refusal)
 

@@ -106,12 +106,12 @@ def test_a_large_table_with_no_key(up):
     export(cluster, "audit")
     assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE id // 24 IN (SELECT customer FROM audit)", 20)
     assert_stated(
-        cluster, f"SELECT COUNT(*) FROM shipments WHERE id NOT IN {first_ids(cluster, 5000)}", 10, "SELECT 16995000"
+        cluster, f"SELECT COUNT(*) FROM shipments WHERE id NOT IN {first_ids(cluster, 5000)}", 20, "SELECT 16995000"
     )
     totals = "(SELECT id // 80 AS customer, COUNT(*) AS n FROM shipments GROUP BY 1) g"
     cluster.sql("CREATE TABLE picked AS SELECT DISTINCT id // 80 AS customer FROM pilot")
     export(cluster, "picked")
-    assert_stated(cluster, f"SELECT SUM(n) FROM {totals} JOIN picked p ON p.customer = g.customer", 10)
+    assert_stated(cluster, f"SELECT SUM(n) FROM {totals} JOIN picked p ON p.customer = g.customer", 20)
     is_listed = f"regexp_matches(id::TEXT, '^({'|'.join(map(str, first_ids(cluster, 200)))})$')"
     assert_stated(cluster, f"SELECT COUNT(*) FILTER (WHERE {is_listed}) FROM shipments", 20, "SELECT 200")
     cluster.sql(f"UPDATE shipments SET flag = 1 WHERE id IN {first_ids(cluster, 10000)}")

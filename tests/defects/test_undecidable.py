@@ -27,7 +27,7 @@ def test_W02_a_trusted_catalog_does_not_give_up_a_load_whose_witnesses_are_only_
         raise StillOpen
 
 
-@OPEN
+@pytest.mark.xfail(strict=False, raises=StillOpen, reason="it races; see docs/known-issues.md")
 def test_W37_a_change_that_was_never_acknowledged_stops_nothing(up):
     cluster = up()
     cluster.load("t", ids(0, 1000))

@@ -6,7 +6,9 @@ from contextlib import contextmanager
 
 import pytest
 from harness import BINARY, eventually
-from test_catalog import CREDENTIALS, count, data_dir, ids, mirror, status
+from test_catalog import CREDENTIALS, data_dir, ids, status
+from test_cold_starts import snapshot
+from test_durability import count_or_none
 
 
 def worker_flags(cluster, name):
@@ -50,37 +52,20 @@ def test_W29_a_workers_key_does_not_make_another_worker(up):
     assert_turned_away(up("--workers 1"), "another")
 
 
-def test_W29_a_mirror_and_marks_that_no_coordinator_has_signed_stop_none(up):
-    cluster = up("--workers 3 --layout fixed")
+def test_LG01_a_true_fork_is_noticed_after_new_keys(up):
+    cluster = up("--workers 3 --partitions 2 --layout fixed")
     cluster.load("t", ids(0, 1000))
-    eventually(mirror(cluster, "worker-0").exists)
+    put_back = snapshot(cluster, *cluster.nodes)
+    cluster.kill("worker-2")
+    cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
-    # A copy of the cluster, under other keys, goes its own way.
-    real = shutil.copytree(cluster.dir, cluster.folder / "real")
-    cluster.run("credentials", "--dir", cluster.folder / "other")
-    shutil.copytree(
-        cluster.folder / "other", cluster.dir / "credentials", ignore=lambda *_: ["tokens"], dirs_exist_ok=True
-    )
+    data_dir(cluster, "worker-0").rename(cluster.folder / "far")
+    data_dir(cluster, "worker-0").mkdir()
+    put_back()
+    cluster.run("credentials", "--dir", other := cluster.folder / "other")
+    shutil.copytree(other, cluster.dir / "credentials", ignore=lambda *_: ["tokens"], dirs_exist_ok=True)
     cluster.manage("up")
-    for name in "abcdefghijkl":
-        cluster.run("query", f"CREATE TABLE {name} (id INT)")
-    cluster.manage("down")
-    false = shutil.move(data_dir(cluster, "worker-0"), cluster.folder / "false")
-    shutil.rmtree(cluster.dir)
-    real.rename(cluster.dir)
-    cluster.manage("up")
-    cluster.load("t", ids(1000, 2000))
-
+    cluster.load("t", ids(2000, 2001))
     cluster.kill("worker-0")
-    shutil.rmtree(mirror(cluster, "worker-0"))
-    for name in "catalog", "catalog-marks":
-        shutil.move(false / name, data_dir(cluster, "worker-0") / name)
-    flags = worker_flags(cluster, "worker-0")
-    shutil.move(data_dir(cluster, "worker-0"), cluster.folder / "far")
-    with subprocess.Popen([BINARY, *flags], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            refusals = (line for line in process.stderr if "could not join yet" in line)
-            assert all("has signed" in next(refusals) for _ in range(8))
-            assert count(cluster) == 2000
-        finally:
-            process.kill()
+    with started(worker_flags(cluster, "worker-0")):
+        eventually(lambda: not cluster.alive("coordinator-0") or count_or_none(cluster) is None)

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, sleep_until};
 
 use crate::follower::{Follower, aside};
-use crate::history::{Entry, History, Lasting, decode, decode_checkpoint, encode, encode_checkpoint};
+use crate::history::{History, Lasting, decode, encode, encode_checkpoint};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, Tail};
@@ -276,30 +276,6 @@ impl Catalog {
             }
         }
         Ok(())
-    }
-
-    /// Whether a page of a mirror has a record that a coordinator has signed, and that cannot be of this log's history.
-    pub fn is_disproved_by(&self, page: &Excerpt) -> Result<bool> {
-        let history = self.follower.known();
-        let (lineage, end) = (&history.lasting.lineage, history.latest().version);
-        let is_signed = |&(place, record): &(Place, &[u8])| self.signer.has_signed_record(place, record);
-        for (place, record) in records_after(&page.tail, 0).filter(is_signed) {
-            let differs = match place {
-                Place::Checkpoint(version) => {
-                    decode_checkpoint(record)?.1.lineage.up_to(end) != lineage.up_to(version)
-                }
-                Place::Entry(version) => {
-                    let Entry { nonce, change, .. } = decode(record)?;
-                    let start = lineage.up_to(version).last().filter(|it| it.0 == version).map(|it| it.1);
-                    let is_start = matches!(change, Change::Found { .. } | Change::Coordinator { .. });
-                    history.nonce(version).or(start).map_or(is_start && version <= end, |own| own != nonce)
-                }
-            };
-            if differs {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Whether a coordinator has begun on the mirror's history in place of this log's last entries, and none has

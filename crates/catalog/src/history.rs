@@ -602,7 +602,7 @@ pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Resul
     encode(&(snapshot, lasting, replicas, stashed_history, reckonings, people))
 }
 
-pub(crate) fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
+fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     let (snapshot, lasting, replicas, stashed_history);
     let (mut reckonings, mut people) = Default::default();
     match record.first_chunk().map(|format| u32::from_le_bytes(*format)) {

@@ -28,6 +28,7 @@ struct HasNoProvider;
 
 impl Request for HasNoProvider {
     const METHOD: &'static str = "has_no_provider";
+    const IS_FOR_COORDINATORS: bool = true;
     type Reply = bool;
 }
 

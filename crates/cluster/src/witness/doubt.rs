@@ -208,7 +208,6 @@ impl Coordinator {
 
     /// A trusted catalog overrules the worker instead.
     pub(super) async fn weigh_word_of(&self, worker: &Worker, marks: Marks) -> Result<()> {
-        let marks = if self.doubts.is_trusted { marks } else { self.credible(marks) };
         self.weigh(marks).await?;
         if self.doubts.is_trusted && !self.bears_out(&marks) {
             self.order(worker, ForgetMarks).await?;
@@ -493,11 +492,7 @@ impl Coordinator {
                     self.doubts.lost_number.fetch_max(shown, Relaxed);
                     self.doubt_if_behind();
                     // So a coordinator that starts later, and finds the log filled, knows of the loss too.
-                    let marks = self.signed_marks(Marks {
-                        cluster: self.catalog.cluster(),
-                        shown,
-                        ..Marks::default()
-                    });
+                    let marks = Marks { cluster: self.catalog.cluster(), shown, ..Marks::default() };
                     let _ = timeout(NOTE_WITHIN, self.order(worker, marks)).await;
                 }
                 // A log that has given way may not have been read since.

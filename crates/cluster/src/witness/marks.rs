@@ -44,8 +44,6 @@ pub(super) struct Marks {
     pub fingerprint: Fingerprint,
     /// The last that has been shown without that.
     pub shown: u64,
-    /// A coordinator's, of each of those two.
-    pub signatures: [[u8; 16]; 2],
 }
 
 impl Marks {
@@ -54,8 +52,7 @@ impl Marks {
             return if news == Self::default() { self } else { news };
         }
         let later = if news.acknowledged > self.acknowledged { news } else { self };
-        let (shown, signature) = (self.shown, self.signatures[1]).max((news.shown, news.signatures[1]));
-        Self { shown, signatures: [later.signatures[0], signature], ..later }
+        Self { shown: self.shown.max(news.shown), ..later }
     }
 }
 
@@ -77,11 +74,7 @@ fn read(dir: &Path) -> Option<Held> {
     file.read_to_end(&mut bytes).ok()?;
     let (checksum, body) = bytes.split_first_chunk()?;
     let sound = Some(body).filter(|body| xxh3_64(body) == u64::from_le_bytes(*checksum))?;
-    let ((cluster, acknowledged, fingerprint, shown, written_to), rest): ((_, _, _, _, Option<Birth>), _) =
-        postcard::take_from_bytes(sound).ok()?;
-    // The files of earlier releases end before these.
-    let signatures = postcard::from_bytes(rest).unwrap_or_default();
-    let marks = Marks { cluster, acknowledged, fingerprint, shown, signatures };
+    let (marks, written_to): (Marks, Option<Birth>) = postcard::from_bytes(sound).ok()?;
     Some(Held { marks, is_copy: written_to != birth(&file) })
 }
 
@@ -147,10 +140,7 @@ impl MarksFile {
         }
         let contents = move |file: &File| {
             let written_to = birth(file).filter(|_| !held.is_copy);
-            let Marks { cluster, acknowledged, fingerprint, shown, signatures } = held.marks;
-            let body =
-                postcard::to_stdvec(&(cluster, acknowledged, fingerprint, shown, written_to, signatures))
-                    .unwrap_or_default();
+            let body = postcard::to_stdvec(&(held.marks, written_to)).unwrap_or_default();
             [&xxh3_64(&body).to_le_bytes()[..], &body].concat()
         };
         let write = move || replace_file_with(&dir, FILE, contents).map(|()| *written = Some(held));
@@ -211,7 +201,7 @@ impl Coordinator {
 
     pub(super) async fn mark_acknowledged(&self, version: u64) {
         let (cluster, fingerprint) = (self.catalog.cluster(), self.catalog.fingerprint(version));
-        self.spread(Marks { cluster, acknowledged: version, fingerprint, ..Marks::default() }).await
+        self.spread(Marks { cluster, acknowledged: version, fingerprint, shown: 0 }).await
     }
 
     pub(super) async fn mark_shown(&self, version: u64) {
@@ -219,7 +209,7 @@ impl Coordinator {
     }
 
     async fn spread(&self, news: Marks) {
-        self.marks.raise(self.signed_marks(news));
+        self.marks.raise(news);
         let (marks, snapshot) = (self.marks.get(), self.catalog.known());
         let noting = join_all(self.markers(&snapshot).into_iter().map(|worker| self.order(worker, marks)));
         let _ = tokio::join!(

@@ -40,7 +40,6 @@
 
 mod announce;
 mod doubt;
-mod evidence;
 mod handover;
 mod hearing;
 mod marks;
@@ -238,7 +237,6 @@ impl Coordinator {
             tracing::warn!(worker = worker.name, "giving up changes that the catalog lacks");
             return self.order(worker, DiscardMirror).await;
         }
-        self.require_proof_of_fork(worker).await?;
         let error = error.during(&worker.name);
         self.catalog.renounce(error.clone());
         Err(error)

@@ -73,7 +73,7 @@ impl Coordinator {
         }
         let recalling = async {
             while let Some(marks) = replies.next().await {
-                recalled.push(self.credible(marks));
+                recalled.push(marks);
             }
         };
         let _ = timeout(RECALL_WITHIN, recalling).await;

@@ -199,9 +199,9 @@ impl<'r> PrimitiveReader<'r> {
     fn new(column: &'r Column, is_plain: &'r dyn Fn(usize) -> bool) -> Self {
         let number = |plain: &str| Some((plain.parse().ok()?, significant_digits(plain)));
         let marks = column.nulls.iter().filter(|it| column.data_type.is_numeric() && !is_code(it));
-        let null_numbers = marks.filter_map(|it| match column.notation.has_plain_points() {
-            true => number(it),
-            false => number(&column.notation.number(it)?),
+        let null_numbers = marks.filter_map(|it| {
+            let plain = number(it).filter(|_| column.notation.has_plain_points());
+            plain.or_else(|| number(&column.notation.number(it)?))
         });
         Self { column, is_plain, null_numbers: null_numbers.filter(|it| f64::is_finite(it.0)).collect() }
     }
@@ -221,7 +221,7 @@ impl<'r> PrimitiveReader<'r> {
                 read == Ok(*number) && (data_type.is_floating() || significant_digits(plain) == *digits)
             })
         };
-        if notation.has_plain_points() || (self.is_plain)(index) {
+        if (notation.has_plain_points() || (self.is_plain)(index)) && value.parse::<f64>().is_ok() {
             is_mark(value) && !(data_type.is_integer() && value.ends_with(".000"))
         } else {
             notation.number(value).is_some_and(|it| is_mark(&it))

@@ -112,8 +112,8 @@ impl Row {
     /// a label of its own. The numbers before the key count as one, since they may be sums.
     pub fn may_sum_over(&self, key: usize, texts: Fields) -> bool {
         let before = self.changed & ((1 << key) - 1);
-        // If the keys before are those of its group, the texts after may be the group's first and last.
-        let changed = if before == 0 { 0 } else { before | self.changed & texts };
+        // Without an id of its own, the texts after the key may be its group's first and last.
+        let changed = if before & !texts == 0 { before } else { before | self.changed & texts };
         self.lacks(key)
             && (self.has_label || (changed & texts).count_ones() + u32::from(changed & !texts != 0) < 2)
     }
