@@ -38,7 +38,7 @@ def query(sql):
 def is_running():
     """A node holds its lock for as long as it runs."""
     folder = os.path.join(os.environ["BALLPARK_HOME"], "run")
-    for name in os.listdir(folder) if os.path.exists(folder) else []:
+    for name in next(os.walk(folder))[2] if os.path.exists(folder) else []:
         with open(os.path.join(folder, name)) as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import pytest
 from harness import Refused, eventually
 from test_catalog import WORKERS, change_node, mirror, newest, sleep_through, start_on_trust
 from test_cold_starts import OPEN, snapshot, verdict
