@@ -274,7 +274,7 @@ fn json_is_known_by_its_content_and_flattened() {
     assert_eq!(rows("f.json", format!("[{}]", lines.replace("\n\n", ",")), &[]), expected);
     assert_eq!(
         rows("f.json", r#"{"a": {"b": "}"}}"#, &["--type", "a=JSON"]),
-        "a\n\"{\"\"b\"\": \"\"}\"\"}\"\n"
+        "a\n\"{\"\"b\"\":\"\"}\"\"}\"\n"
     );
     assert_advises("f.jsonl", "{\"a\": 1}\n{\"a\": 2", "row 2: the object is never closed");
     assert_advises("f.json", "[{\"a\": 1},", "never closed");
