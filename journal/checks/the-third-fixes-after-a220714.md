@@ -27,6 +27,7 @@ No tester ran `aebf5131`, `74a73a07`, `2745a839`, `3421fb46`, `f9c9ddbc`, `f4c63
 | The Python tests of defects that judge no time, and the unit tests | `7f4ae858`, on a crowded host | **5 failed.** Two expected a list's spacing. One of the retention's pace and `W66_TC06` were mended. `W37` passed by luck, and is no longer strict. |
 | Most steps of `make test`, side by side | `6c45d11f`, on a crowded host | **3 causes of failure.** A test expected an object's spacing. Those of the embedded cluster took a new folder for a lock. [A node passed its memory](../bugs/a-max-of-long-texts-passed-the-limit.md), which is open. |
 | `make test`, with a warm build, on a quiet host | `0cca68d7` | **One test failed:** the new one of [AF02](../bugs/not-in-of-an-empty-list.md), whose fix falls short. It is now an expected failure. There was no time for another whole run. |
+| The cases of the known defects, 15 at a time, with a limit of 400 s | `0cca68d7` | **7 failed.** CA42 is open, and two of RA03 are replaced. I11, H23, H29 and S31 were not run again, or diagnosed, and may be regressions. |
 | A tester's random histories of retention and undo | `6c45d11f` | None of 496 lost or doubled a row. Before the fixes, 13 did. |
 | The independent checker, two seeds, and an upgrade from `a220714` | `1dde8246`, by testers | No violation |
 | `make coverage` with 1,000 runs | `1dde8246` | **Stopped** after about an eighth, with no entry short. It needs about 18 core-hours. |
