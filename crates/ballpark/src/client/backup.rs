@@ -545,9 +545,10 @@ fn no_rows(schema: SchemaRef) -> Source {
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
     let retention = table.retention.as_deref().map(ballpark_plan::with_units);
-    // Going over the same days again gives the table its pace.
-    let days = table.earlier_days.iter().chain(&table.newest_day).map(|day| ("newest_day", day));
-    for (option, value) in Vec::from_iter(days.chain(retention.iter().map(|it| ("retention", it)))) {
+    // The earlier days give the table its pace.
+    let days = table.newest_day.as_ref().map(|newest| format!("{} {newest}", table.earlier_days.join(" ")));
+    for (option, value) in [("counted_days", days), ("retention", retention)] {
+        let Some(value) = value else { continue };
         let (name, value) = (quoted(&table.definition.name), value.replace('\'', "''"));
         client.execute(format!("ALTER TABLE {name} SET ({option} = '{value}')")).await?;
     }

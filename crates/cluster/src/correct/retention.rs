@@ -155,7 +155,7 @@ impl Coordinator {
                 days.retain(|(day, _)| *day <= first.day);
                 let real = jumps::first_day(&days, expiry.days_kept())
                     .filter(|day| Some(*day) < days.last().map(|it| it.0));
-                jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= real))
+                Reckoning::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= real))
                     .unwrap_or(first)
             }
         };
@@ -211,7 +211,9 @@ impl Coordinator {
             {
                 let days = self.days_with_rows(&snapshot, then, &expiry, None).await?;
                 let first = jumps::first_day(&days, expiry.days_kept());
-                return Ok(jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= first)));
+                return Ok(Reckoning::through(
+                    days.iter().map(|it| it.0).take_while(|day| Some(*day) <= first),
+                ));
             }
         }
         Ok(None)
@@ -251,8 +253,14 @@ impl Coordinator {
         Ok(days.zip(counts).collect())
     }
 
-    /// An admin confirms the rows that the table has. A day beyond those would confirm strays that are yet to come.
-    pub(crate) async fn confirmation(&self, snapshot: &Snapshot, table_id: u64, day: i64) -> Result<Change> {
+    /// An admin confirms the rows that the table has. A day beyond those would confirm strays that are yet to come. So one that
+    /// no row precedes can only put the reckoning back, and otherwise there is no change.
+    pub(crate) async fn confirmation(
+        &self,
+        snapshot: &Snapshot,
+        table_id: u64,
+        day: i64,
+    ) -> Result<Option<Change>> {
         let snapshot = Snapshot { viewpoint: None, ..snapshot.clone() };
         let (mut day, mut from) = (day, snapshot.reckonings.get(&table_id).cloned());
         if let Some(table) = snapshot.tables.values().find(|table| table.id == table_id)
@@ -267,9 +275,11 @@ impl Coordinator {
                     *from = from.moved_to(day);
                 }
             }
+        } else if from.as_ref().is_none_or(|from| from.day <= day) {
+            return Ok(None);
         }
         let earlier = from.map(|from| from.moved_to(day).earlier).unwrap_or_default();
         let reckoning = Reckoning { day, earlier, jumped_to: Some(day) };
-        Ok(Change::Reckon { table_id, reckoning })
+        Ok(Some(Change::Reckon { table_id, reckoning }))
     }
 }
