@@ -61,6 +61,47 @@ def test_SG02_a_backup_keeps_the_rows_of_a_table_that_took_the_name_of_one_left_
     assert {file.name for file in rebuilt} <= {file.name for file in (backup / "segments").iterdir()}
 
 
+def load_and_lose(cluster, table):
+    before = segments(cluster, "worker-0")
+    cluster.load(table, ids(0, 10))
+    cluster.kill("worker-0")
+    for file in segments(cluster, "worker-0") - before:
+        (folder(cluster, "worker-0") / "segments" / file).unlink()
+    cluster.start("worker-0")
+
+
+def rows_in(backup):
+    tables = json.loads((backup / "backup.json").read_text())["tables"]
+    return {table["name"]: table["rows"] for table in tables if table["name"] != "query_history"}
+
+
+def test_LG04_a_backup_that_lacks_a_table_is_renewed_after_drops_and_renamings(up):
+    cluster = up(ONE)
+    backup = cluster.folder / "backup"
+    for table in "scratch", "sales":
+        cluster.load(table, ids(0, 5))
+    load_and_lose(cluster, "t")
+    assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr
+    for change in "DROP TABLE scratch", "ALTER TABLE sales RENAME TO orders", "ALTER TABLE t RENAME TO torn":
+        cluster.sql(change)
+        assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr, change
+    assert rows_in(backup) == {"orders": 5}
+
+
+def test_a_backup_keeps_a_table_that_was_rewritten_and_changed_names_with_one_left_out(up):
+    cluster = up(ONE)
+    backup = cluster.folder / "backup"
+    cluster.load("rebuilt", ids(0, 1000))
+    load_and_lose(cluster, "t")
+    assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr
+    for change in "DROP TABLE t", "ALTER TABLE rebuilt RENAME TO t", "UPDATE t SET kind = kind + 1":
+        cluster.sql(change)
+    cluster.load("rebuilt", ids(0, 1))
+    load_and_lose(cluster, "t")
+    assert "the earlier backup stays" in cluster.run("backup", backup, check=False).stderr
+    assert rows_in(backup) == {"rebuilt": 1000}
+
+
 def test_a_refused_restore_leaves_no_table(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT DATE '2026-01-01' AS day", "--time-column day")

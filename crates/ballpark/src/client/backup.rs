@@ -135,20 +135,17 @@ fn leave_out(
 ) -> Result<Option<Error>> {
     let Some(cause) = unread.values().next().cloned() else { return Ok(None) };
     let unsaved = backup.tables.extract_if(.., |table| unread.contains_key(&table.definition.name));
-    let unsaved: HashSet<_> = unsaved.flat_map(|table| table.segments).collect();
+    let ids = unsaved.map(|table| table.id).collect_vec();
+    backup.left_out_ids = ids.iter().flatten().copied().collect();
     backup.left_out = unread.into_keys().collect();
     let names = backup.left_out.iter().join(", ");
     if backup.tables.iter().all(|table| table.segments.is_empty()) {
         return Err(cause.during(names));
     }
-    // One that was saved then may since have taken the name of one that was not.
-    let is_saved_again = |old: &BackedUpTable| {
-        backup.tables.iter().any(|it| it.definition.name == old.definition.name)
-            && !old.segments.iter().any(|id| unsaved.contains(id))
-    };
-    if earlier
-        .is_some_and(|it| !backup.left_out.is_subset(&it.left_out) || !it.tables.iter().all(is_saved_again))
-    {
+    // Names would not do: a table that was saved then may since have taken the name of one that was not.
+    let lacks_them_too =
+        |it: &Backup| ids.iter().all(|id| id.is_some_and(|id| it.left_out_ids.contains(&id)));
+    if !earlier.is_none_or(lacks_them_too) {
         let advice = "to save the other tables, back up into a new folder";
         return Err(cause.during(format!("{names} cannot be read, so the earlier backup stays; {advice}")));
     }
