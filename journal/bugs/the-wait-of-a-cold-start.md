@@ -25,7 +25,8 @@ The same holds with B on an old copy in both: in the first run, its dead disk wa
 on three hosts and on five. But three existing fault tests then stayed down: in each, one folder is put back after another worker has missed a load. So it was taken out.
 
 At first the rule wanted an empty folder among them, so that a cluster that was copied whole would start. A witness on an old copy then still ended the wait.
-One witness on its own disk shows that the cluster was not copied whole, so that is enough too.
+One witness on its own disk shows that the cluster was not copied whole, so that is enough too, if the coordinator is on a copy. Without that last condition,
+two cases of `test_D14_any_node_that_was_told_*` stayed down, though a coordinator's own marks said that nothing was missing.
 
 A cluster that has acknowledged nothing yet is exempt from SE02's rule, so that a first worker which fails cannot block it. A rollback that far has no table to answer from.
 
