@@ -205,3 +205,16 @@ def test_W08_insert_and_update_change_no_whole_number_in_a_double(cluster):
             assert "CAST(.. AS DOUBLE)" in refusal(cluster, write.format(value)), (write, value)
     cluster.sql("UPDATE long_ids SET x = CAST(n AS DOUBLE) WHERE n > 3")
     assert cluster.sql("SELECT x FROM long_ids ORDER BY n") == [[1e300], [2.5], [1e16], [2.0**53]]
+
+
+def test_RH01_a_stored_time_of_day_is_written_as_the_same_text_as_any_other(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT unnest(['09:30:00.5', '09:30:00', '10:00:00.00012', NULL]::TIME[]) AS opens")
+    cluster.both("INSERT INTO t SELECT CAST(opens AS VARCHAR) FROM t")
+    cluster.both("UPDATE t SET opens = CAST(opens AS VARCHAR)")
+    cluster.check("SELECT COUNT(*) FROM t WHERE opens = '09:30:00.5'")
+    cluster.check("SELECT COUNT(*) FROM t WHERE CAST(opens AS VARCHAR) = CAST(TIME '09:30:00.5' AS VARCHAR)")
+    cluster.check(
+        "SELECT TRY_CAST(opens AS VARCHAR), 'at ' || opens, concat(opens, '!'), concat_ws(' ', 'at', opens) FROM t"
+    )
+    cluster.check("SELECT CAST(opens AS VARCHAR), COUNT(*) FROM t GROUP BY 1")
