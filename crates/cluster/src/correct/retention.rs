@@ -87,9 +87,29 @@ impl Expiry {
         let kept = parse_interval_month_day_nano(&self.retention).unwrap_or_default();
         i64::from(kept.months) * 30 + i64::from(kept.days) + kept.nanoseconds / NANOSECONDS_IN_DAY
     }
+}
 
-    pub(super) fn holds_for(&self, table: &Table) -> bool {
-        Self::of(table, self.today).as_ref() == Some(self)
+/// What a pass went by. Its rows are deleted only if that still holds.
+pub(crate) struct Pass {
+    expiry: Expiry,
+    table_id: u64,
+    version: u64,
+    pub counted_from: i64,
+}
+
+impl Pass {
+    /// Loads that only add rows, and compactions, change the segments, but cannot take the newest day away.
+    pub(super) fn holds_for(&self, table: &Table, history: &History) -> bool {
+        let Some(now) = Expiry::of(table, self.expiry.today) else { return false };
+        let has_only_grown = || {
+            let (oldest, revisions) = history.revisions(table.id);
+            let mut since = revisions.iter().filter(|it| it.version > self.version);
+            oldest.version <= self.version && since.all(|it| it.rewrite.is_none() && it.undone_load.is_none())
+        };
+        let has_same_rule = (&now.retention, &now.column) == (&self.expiry.retention, &self.expiry.column);
+        table.id == self.table_id
+            && history.latest().may_count_from(table.id, self.counted_from)
+            && (now == self.expiry || has_same_rule && has_only_grown())
     }
 }
 
@@ -120,7 +140,8 @@ impl Coordinator {
                     return Ok(0);
                 };
                 let plan = self.plan_deletion(&table.name, Some(&condition)).await?;
-                self.correct(&plan, Besides { expired: Some((expiry, day)), ..Besides::default() }).await
+                let pass = Pass { expiry, table_id: table.id, version: snapshot.version, counted_from: day };
+                self.correct(&plan, Besides { expired: Some(pass), ..Besides::default() }).await
             };
             match deleting.await {
                 Ok(0) => {}

@@ -340,7 +340,9 @@ impl Coordinator {
         if let Some(awaited) = hearing.awaited_at_a_cold_start(snapshot) {
             return Some(at_a_cold_start(&awaited));
         }
-        if has_lost_entries && let Some(awaited) = hearing.awaited_on_their_own_disks(snapshot, self.marks.is_copy()) {
+        if has_lost_entries
+            && let Some(awaited) = hearing.awaited_on_their_own_disks(snapshot, self.marks.is_copy())
+        {
             return Some(without_their_disks(&awaited));
         }
         let is_over = hearing.patience(snapshot, has_lost_entries).is_some_and(|it| since_last_answer >= it);

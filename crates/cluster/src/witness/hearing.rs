@@ -89,7 +89,11 @@ impl Hearing {
     /// The witnesses that have come on new disks or on copies, if most hosts have answered and cannot vouch. Their own may only be
     /// unmounted. A cluster that was copied whole has no others to wait for. And copies are done without unless the coordinator
     /// `is_on_a_copy` too, since its own marks otherwise say what was acknowledged.
-    pub fn awaited_on_their_own_disks<'s>(&self, snapshot: &'s Snapshot, is_on_a_copy: bool) -> Option<Vec<&'s Worker>> {
+    pub fn awaited_on_their_own_disks<'s>(
+        &self,
+        snapshot: &'s Snapshot,
+        is_on_a_copy: bool,
+    ) -> Option<Vec<&'s Worker>> {
         let usual = usual_witnesses(snapshot);
         let harmed = witnesses(snapshot).filter(|it| self.word_of(it).is_some() && !self.vouches(it, &usual));
         let harmed_hosts = harmed.clone().unique_by(|it| &it.host).count();
