@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 
+import pytest
 from harness import BINARY, eventually
 from test_backups import kill_after
 from test_one_sick_machine import listed
@@ -193,3 +194,16 @@ def test_trust_disk_has_a_variable():
 def test_a_command_whose_error_cannot_be_written_does_not_panic(tmp_path):
     with open("/dev/full", "w") as full:
         assert subprocess.run([BINARY, "cluster", "down", "--dir", tmp_path], stderr=full, check=False).returncode == 1
+
+
+@pytest.mark.apart
+def test_OH05_a_tokens_file_is_not_empty_just_because_it_is_being_copied(up):
+    cluster = up(ONE)
+    file = cluster.dir / "credentials/tokens"
+    lines = file.read_text()
+    file.write_text("")
+    cluster.http("GET", "/v1/me")
+    eventually(lambda: cluster.run("query", "SELECT 1", check=False).returncode)
+    for text in lines, "", lines:
+        file.write_text(text)
+        cluster.http("GET", "/v1/me")
