@@ -55,3 +55,10 @@ def test_W08_a_bare_numeric_of_an_earlier_release_rounds_nothing(cluster):
     cluster.sql("CREATE TABLE rates (x DECIMAL(18, 3))")
     if answer(cluster, "INSERT INTO rates VALUES (0.12345)") and float(value(cluster, "SELECT x FROM rates")) == 0.123:
         raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_OH04_the_escapes_of_a_databases_text_dump_are_read(cluster):
+    is_loaded = accepts(cluster, "load", "dumped", "-", "--backslash-escapes=yes", input="id\tnote\n1\ttwo\\nlines\n")
+    if is_loaded and value(cluster, "SELECT note FROM dumped") != "two\nlines":
+        raise StillOpen

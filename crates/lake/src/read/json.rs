@@ -219,6 +219,7 @@ fn check_guess(cells: &[Option<Cell>], column: &Column) -> Result<()> {
         return Err(column.doubt(nested));
     }
     column.check_values(cells.iter().flatten().map(|it| &*it.text))?;
+    column.check_thousands(texts(true))?;
     column.check_strings(texts(true))
 }
 
