@@ -16,7 +16,9 @@ def no_table(cluster):
 
 
 @pytest.mark.parametrize("kind", ["DOUBLE", "DECIMAL(12, 2)"])
-@pytest.mark.parametrize("header, row", [("lane,kg\n", "a,%s\n"), ("", '{"lane": "a", "kg": "%s"}\n')], ids=["csv", "json"])
+@pytest.mark.parametrize(
+    "header, row", [("lane,kg\n", "a,%s\n"), ("", '{"lane": "a", "kg": "%s"}\n')], ids=["csv", "json"]
+)
 def test_OH01_a_late_point_of_thousands_is_refused_as_an_early_one_is(cluster, tmp_path, kind, header, row):
     cluster.sql(f"CREATE TABLE t (lane VARCHAR, kg {kind})")
     file = write(tmp_path / "weights", header + row % "950" * MANY + row % "1.200")
@@ -25,7 +27,9 @@ def test_OH01_a_late_point_of_thousands_is_refused_as_an_early_one_is(cluster, t
     assert float(value(cluster, "SELECT MAX(kg) FROM t")) == 1200
 
 
-@pytest.mark.parametrize("header, row", [("lane,kg\n", "a,%s\n"), ("", '{"lane": "a", "kg": %s}\n')], ids=["csv", "json"])
+@pytest.mark.parametrize(
+    "header, row", [("lane,kg\n", "a,%s\n"), ("", '{"lane": "a", "kg": %s}\n')], ids=["csv", "json"]
+)
 def test_late_fractions_that_leave_no_doubt_load(cluster, header, row):
     cluster.sql("CREATE TABLE t (lane VARCHAR, kg DOUBLE)")
     cluster.run("load", "t", "-", input=header + row % "950" * MANY + row % "1.200" + row % "2.5")
