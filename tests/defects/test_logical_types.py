@@ -161,7 +161,17 @@ def test_N12_nothing_is_rounded_to_a_numeric_with_no_precision(cluster):
 
 def test_N16_a_float_column_rounds_a_fraction_but_changes_no_whole_part(cluster, tmp_path):
     cluster.sql("CREATE TABLE floats (x FLOAT)")
-    kept = ["0.1", "0.999999999", "12345.67", "59.913868", "1234567.89", "16777216.25", "1e20", "1.00000002e20", "3.4028235e38"]
+    kept = [
+        "0.1",
+        "0.999999999",
+        "12345.67",
+        "59.913868",
+        "1234567.89",
+        "16777216.25",
+        "1e20",
+        "1.00000002e20",
+        "3.4028235e38",
+    ]
     for value in [*kept, "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
         (file := tmp_path / f"x{value}.csv").write_text(f"x\n{value}\n")
         assert (cluster.run("load", "floats", file, check=False).returncode == 0) == (value in kept), value
@@ -187,7 +197,10 @@ def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
 @pytest.mark.parametrize(
     "number, is_kept",
     [
-        *((it, True) for it in ["-122.419416", "151.2093001", "1234567.89", "8388609.5", "16777215.75", "16777216.25", "6.02e23"]),
+        *(
+            (it, True)
+            for it in ["-122.419416", "151.2093001", "1234567.89", "8388609.5", "16777215.75", "16777216.25", "6.02e23"]
+        ),
         *((it, False) for it in ["16777217", "123456789.5", "1e39", "1e-60"]),
     ],
 )
