@@ -52,6 +52,6 @@ def test_W73_sound_sql_is_answered(cluster, sql):
     expect(answer(cluster, sql) == [[7]])
 
 
-def test_QG02_a_table_with_a_schema_may_have_the_name_of_a_column(cluster):
-    cluster.load("u", "SELECT 7 AS t")
-    expect(answer(cluster, "SELECT n FROM public.t WHERE EXISTS (SELECT 1 FROM u WHERE u.t = t.n)") == [[7]])
+def test_QG02_a_tables_alias_may_be_the_name_of_a_column(cluster):
+    cluster.load("u", "SELECT 1 AS k, 'x' AS a, 'y' AS b")
+    expect(answer(cluster, "SELECT COUNT(*) FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.k = a.k)") == [[1]])

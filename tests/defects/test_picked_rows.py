@@ -219,32 +219,15 @@ def test_AF07_a_limit_among_rows_that_tie_in_a_key_covers(like_lanes):
     assert_rows_cover(like_lanes, "15%", lambda db: db.execute(sql), "SELECT lane, COUNT(*) FROM t GROUP BY 1")
 
 
-LANES = "SELECT lane, AVG(price) AS v FROM t GROUP BY 1"
-BEST_LANES = f"{LANES} ORDER BY 2 DESC"
+BEST_LANES = "SELECT lane, AVG(price) AS v FROM t GROUP BY 1 ORDER BY 2 DESC"
 
 
-@pytest.mark.parametrize(
-    "around",
-    [
-        "{}",
-        "SELECT lane, v, v_low, v_high FROM ({}) d LIMIT 10000",
-        f"SELECT lane, v, v_low, v_high FROM ({LANES}) d ORDER BY v DESC",
-    ],
-    ids=["plain", "CH01_limit", "CH01_sort"],
-)
-def test_AF08_the_first_rows_of_a_cursor_cover(like_lanes, around):
+def test_AF08_the_first_rows_of_a_cursor_cover(like_lanes):
     def first_rows(db):
         with db.transaction(), db.cursor("top") as cursor:
-            return cursor.execute(around.format(BEST_LANES)).fetchmany(10)
+            return cursor.execute(BEST_LANES).fetchmany(10)
 
     assert_rows_cover(like_lanes, "1%", first_rows, BEST_LANES)
-
-
-def test_CH02_the_greatest_by_a_coarser_key_of_the_same_name_covers(like_lanes):
-    zones = f"SELECT lane // 250 AS lane, v, v_low, v_high FROM ({LANES}) d"
-    sql = f"SELECT lane, MAX(v), MAX(v_low), MAX(v_high) FROM ({zones}) e GROUP BY 1"
-    truths = f"SELECT lane // 250, MAX(v) FROM ({LANES}) GROUP BY 1"
-    assert_rows_cover(like_lanes, "1%", lambda db: db.execute(sql), truths)
 
 
 CAPPED = """

@@ -222,12 +222,3 @@ def test_Q26_a_step_that_is_written_twice_is_taken_twice(up, rows):
     steps = "SELECT kind, price * {} AS price FROM (SELECT kind, price * 2 AS price FROM ({}))"
     cluster.check(steps.format(3, rows), without=["estimates"])
     cluster.check(steps.format(2, rows), without=["estimates"])
-
-
-def test_a_subquery_means_the_nearest_table_of_a_name_with_a_schema_or_without(up):
-    cluster = with_orders(up)
-    for outer, inner in [("orders", "public.orders"), ("public.orders", "orders")]:
-        assert cluster.sql(f"SELECT COUNT(*) FROM {outer} WHERE EXISTS (SELECT 1 FROM {inner} WHERE orders.id = 3)") == [[600]]
-        assert cluster.sql(f"SELECT COUNT(*) FROM {outer} WHERE EXISTS (SELECT 1 FROM {inner} i WHERE i.kind = orders.id)") == [[5]]
-    with pytest.raises(Refused, match="there is no column o.missing"):
-        cluster.sql("SELECT 1 FROM orders o WHERE EXISTS (SELECT 1 FROM orders i WHERE i.id = o.missing)")

@@ -84,13 +84,6 @@ pub struct Reckoning {
 impl Reckoning {
     const DAYS_REMEMBERED: usize = 32;
 
-    /// The one that has come by all of these days.
-    pub fn through(days: impl IntoIterator<Item = i64>) -> Option<Self> {
-        days.into_iter()
-            .map(|day| Self { day, ..Self::default() })
-            .reduce(|so_far, next| so_far.moved_to(next.day))
-    }
-
     pub fn is_just_confirmed(&self) -> bool {
         self.jumped_to == Some(self.day)
     }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 /// Opening a segment reads only its footer.
 const OPENS_WITHIN: Duration = Duration::from_secs(10);
 /// Making a file may wait for the file system's journal.
-pub(crate) const CREATES_WITHIN: Duration = Duration::from_secs(20);
+const CREATES_WITHIN: Duration = Duration::from_secs(20);
 /// Enough to write or check the largest segments, several at once, on a slow disk.
 pub(crate) const ENDS_WITHIN: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -152,16 +152,12 @@ impl Disk {
             Error::transient(UNREADABLE, format!("the disk of {} gives back none of its segments", self.node))
         };
         let failure = self.require_unstuck().err().or_else(|| self.failure.lock().clone());
-        failure.or_else(|| self.gives_no_copy().then(unreadable))
+        failure.or_else(|| self.gives_no_copy.load(Relaxed).then(unreadable))
     }
 
     /// Whether the last probe found too little room for a query to spill.
     pub fn is_full(&self) -> bool {
         self.is_full.load(Relaxed)
-    }
-
-    pub fn gives_no_copy(&self) -> bool {
-        self.gives_no_copy.load(Relaxed)
     }
 
     /// A probe's new file may well be read where no segment can.

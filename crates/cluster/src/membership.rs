@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Fingerprint, Worker};
+use ballpark_catalog::{Change, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
 use ballpark_transport::{Backoff, Request, Router};
@@ -26,7 +26,6 @@ use crate::witness::Outages;
 use crate::{Coordinator, WorkerNode};
 
 const CLUSTER_FILE: &str = "cluster-id";
-const ADMISSION_FILE: &str = "admission";
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A machine that is in reach refuses a connection to a stopped worker by then.
@@ -42,26 +41,17 @@ pub(crate) struct Join {
 impl Request for Join {
     const METHOD: &'static str = "join";
     const WORKERS_MAY_ASK: bool = true;
-    type Reply = Admission;
+    type Reply = u128;
 }
 
-/// A version of the catalog that has the worker. A log that has this version, and no longer the worker, has retired it. Any other
-/// has only lost its joining.
+/// The same, unless the worker has been retired.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Admission {
-    cluster: u128,
-    version: u64,
-    fingerprint: Fingerprint,
-}
-
-/// Joins unless the worker has been retired since it was last admitted.
-#[derive(Serialize, Deserialize)]
-struct Rejoin(Join, Option<Admission>);
+struct Rejoin(Join);
 
 impl Request for Rejoin {
     const METHOD: &'static str = "rejoin";
     const WORKERS_MAY_ASK: bool = true;
-    type Reply = Admission;
+    type Reply = u128;
 }
 
 /// Workers that arrive while a commit is under way share the next one, so that a thousand can start at once.
@@ -84,17 +74,12 @@ impl Drop for Waiting<'_> {
 
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
-        .call(with(coordinator, |coordinator, join: Join| coordinator.admit(join, false, None)))
-        .call(with(coordinator, |coordinator, Rejoin(join, last)| coordinator.admit(join, true, last)))
+        .call(with(coordinator, |coordinator, join: Join| coordinator.admit(join, false)))
+        .call(with(coordinator, |coordinator, Rejoin(join)| coordinator.admit(join, true)))
 }
 
 impl Coordinator {
-    async fn admit(
-        self: Arc<Self>,
-        join: Join,
-        unless_retired: bool,
-        last: Option<Admission>,
-    ) -> Result<Admission> {
+    async fn admit(self: Arc<Self>, join: Join, unless_retired: bool) -> Result<u128> {
         if !self.has_caught_up() {
             self.meet(&join).await?;
             self.until_caught_up().await;
@@ -108,7 +93,6 @@ impl Coordinator {
             && join.cluster.is_some()
             && !self.doubts.is_trusted
             && !self.catalog.latest().await?.workers.contains_key(&join.worker.name)
-            && last.is_none_or(|last| self.log_has(last.version, last.fingerprint))
         {
             return Err(Error::user("retired", format!("{} has left the cluster", join.worker.name)));
         }
@@ -118,11 +102,7 @@ impl Coordinator {
             false => self.commit_join(join.worker).await?,
         };
         self.offer_to_witnesses(version).await;
-        Ok(Admission {
-            cluster: self.catalog.cluster(),
-            version,
-            fingerprint: self.catalog.fingerprint(version),
-        })
+        Ok(self.catalog.cluster())
     }
 
     /// A worker that joins with another disk strikes out the copies of its name, so whoever has those must have stopped. One that
@@ -260,11 +240,12 @@ impl WorkerNode {
         let mut backoff = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
         for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
             let reply = match self.unless_retired {
-                true => self.peers.call(address, &Rejoin(self.introduction(), self.last_admission())).await,
+                true => self.peers.call(address, &Rejoin(self.introduction())).await,
                 false => self.peers.call(address, &join).await,
             };
             match reply {
-                Ok(admission) => return self.remember(&admission),
+                Ok(_) if join.cluster.is_some() => return Ok(()),
+                Ok(cluster) => return self.remember_cluster(cluster),
                 Err(error) if error.is_transient() => tracing::warn!(address, %error, "could not join yet"),
                 Err(error) => return Err(error),
             }
@@ -273,21 +254,10 @@ impl WorkerNode {
         Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
     }
 
-    fn remember(&self, admission: &Admission) -> Result<()> {
-        // A member whose disk is full must still start.
-        let bytes = postcard::to_stdvec(admission).map_err(Error::bug)?;
-        if let Err(error) = replace_file(&self.dir, ADMISSION_FILE, &bytes) {
-            tracing::warn!(%error, "could not note when this worker joined");
-        }
-        if self.cluster.get().is_none() {
-            remember_cluster(&self.dir, admission.cluster)?;
-            self.cluster.get_or_init(|| admission.cluster);
-        }
+    fn remember_cluster(&self, cluster: u128) -> Result<()> {
+        remember_cluster(&self.dir, cluster)?;
+        self.cluster.get_or_init(|| cluster);
         Ok(())
-    }
-
-    fn last_admission(&self) -> Option<Admission> {
-        postcard::from_bytes(&fs::read(self.dir.join(ADMISSION_FILE)).ok()?).ok()
     }
 }
 

@@ -84,20 +84,16 @@ pub enum InView {
     All,
     /// The first so many, at least until the reader asks for more.
     First(usize),
-    /// The `first`, if there are no more rows than `most`. Otherwise some, which are picked by their estimates in a way that is not known.
+    /// All, if they are no more than so many. Otherwise some, which are picked by their estimates in a way that is not known.
     #[serde(skip_deserializing)]
-    FirstOrPicked { first: usize, most: usize },
+    AllOrPicked(usize),
 }
 
 impl InView {
     /// Of so many `rows` that are sent, each count of the first that must hold by themselves, in ascending order. A reader
     /// may scroll on, and the next rows are nearly as lucky: of 1,000 equal `groups`, the first 25 all lie too high.
     pub(crate) fn firsts_of(self, rows: usize, groups: usize, confidence: f64) -> Vec<usize> {
-        let first = match self {
-            Self::First(first) => first,
-            Self::FirstOrPicked { first, most } if groups <= most => first,
-            _ => return Vec::new(),
-        };
+        let Self::First(first) = self else { return Vec::new() };
         let is_lucky = |count: usize| 0 < count && (count as f64) < (1.0 - confidence) * groups as f64;
         let counts = std::iter::successors(Some(first), |&count| is_lucky(count).then(|| count * SCROLLED));
         counts.take_while(|&count| count < rows).collect()
@@ -114,7 +110,7 @@ impl InView {
     /// How much less often every interval may miss, among so many rows.
     pub(crate) fn odds(self, rows: usize) -> f64 {
         match self {
-            Self::FirstOrPicked { most, .. } if rows > most => By::Test.least_odds(rows as f64),
+            Self::AllOrPicked(most) if rows > most => By::Test.least_odds(rows as f64),
             _ => 1.0,
         }
     }

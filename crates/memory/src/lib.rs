@@ -39,9 +39,6 @@ const PROMISES_LAST: Duration = Duration::from_millis(200);
 /// Taking freed memory back from the allocator slows every query, so it is done only on a node that is filling up.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
-/// Bytes for each core. Huge pages save up to an eighth of a query's processor time, and cost some 10 MiB for each busy core.
-const HUGE_PAGES_FROM: usize = 256 << 20;
-
 /// As good as for ever. An allocator that is told never to give memory back does not do so when asked, either.
 const KEEP_FREED: Duration = Duration::from_secs(7 * 86_400);
 /// `mi_option_purge_delay`, for which the bindings have no name.
@@ -62,14 +59,6 @@ thread_local! {
 /// Has this process keep within less than its machine. It must come before any query.
 pub fn limit_to(bytes: usize) {
     LIMIT.get_or_init(|| bytes);
-}
-
-/// Does without huge pages on a node that has little memory for its cores. Each thread has blocks of every size, and a
-/// huge page is held whole once a byte of it is used. It must come after [`limit_to`].
-pub fn choose_page_size() {
-    if total() / std::thread::available_parallelism().map_or(1, usize::from) < HUGE_PAGES_FROM {
-        system::refuse_huge_pages();
-    }
 }
 
 /// The bytes that this process may have: its machine's, its control group's, or its own limit.

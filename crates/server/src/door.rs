@@ -122,7 +122,7 @@ impl Held {
     }
 
     /// Waits until its user's other loads leave room for a message, within an eighth of the memory. A longer one comes alone.
-    pub async fn room_for_rows(&self, bytes: usize) -> Option<Room> {
+    pub async fn room_for_rows(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         if bytes <= SHORT_MESSAGE_BYTES {
             return None;
         }
@@ -135,18 +135,7 @@ impl Held {
             *known = Arc::downgrade(&room);
             room
         };
-        room.acquire_many_owned((bytes >> 10).min(most) as u32).await.ok().map(Room)
-    }
-}
-
-/// For one long message of a load.
-pub struct Room(OwnedSemaphorePermit);
-
-impl Room {
-    /// Whether another load may be waiting for it. One that waits takes all that is left meanwhile.
-    pub fn is_wanted(&self) -> bool {
-        let all = self.0.semaphore();
-        Arc::strong_count(all) > 1 && all.available_permits() == 0
+        room.acquire_many_owned((bytes >> 10).min(most) as u32).await.ok()
     }
 }
 

@@ -160,11 +160,9 @@ impl FlightSqlService for Flight {
         if text::changes_tables(&sql) {
             return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
         }
-        let require_welcome = self.0.welcome_check(self.caller(request.metadata())?);
         let whole = self.run(&sql, request.map(drop)).await?;
         let (schema, notice) = (whole.rows.schema(), whole.notice.clone().unwrap_or_default());
-        let pieces = held_pieces(whole, self.0.coordinator.clone());
-        Ok(send(&schema, pieces.map(move |piece| require_welcome().and(piece)), notice))
+        Ok(send(&schema, held_pieces(whole, self.0.coordinator.clone()), notice))
     }
 
     async fn do_put_statement_update(

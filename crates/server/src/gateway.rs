@@ -98,15 +98,6 @@ impl Gateway {
         })
     }
 
-    /// For between the pieces of a large answer. What it returns fails once the caller's token has ended, or they are shut out.
-    pub fn welcome_check(&self, caller: Caller) -> impl Fn() -> Result<()> + Send + Sync + use<> {
-        let coordinator = self.coordinator.clone();
-        move || match caller.still_welcome(&coordinator.catalog.known()) {
-            Err(refusal) if !refusal.is_transient() => Err(refusal),
-            _ => Ok(()),
-        }
-    }
-
     fn caller(&self, token: &str) -> Result<Caller> {
         let tokens = self.tokens_in_force()?;
         let users = tokens.users.clone();

@@ -14,8 +14,6 @@ use crate::named;
 
 #[derive(Clone, Debug, Default)]
 pub struct Picking {
-    /// The reader may see only so many of the wrapper's rows.
-    first_rows: usize,
     /// With more rows than this, estimates decide which are seen.
     by_estimates_beyond: Option<usize>,
     /// The same, if several rows have the same keys, as where the subquery does not select all that it groups by.
@@ -31,7 +29,7 @@ pub struct Picking {
 struct Trace {
     picking: Picking,
     estimates: HashSet<String>,
-    /// For each of the subquery's other columns, the names that it goes by.
+    /// For each of the subquery's other columns, the names that it has had.
     keys: Vec<HashSet<String>>,
     order: Order,
 }
@@ -50,8 +48,7 @@ impl Picking {
     /// `None` if estimates pick no rows.
     pub fn in_view(&self, have_same_keys: bool) -> Option<InView> {
         let among_ties = self.among_ties_beyond.filter(|_| have_same_keys);
-        let most = self.by_estimates_beyond.into_iter().chain(among_ties).min()?;
-        Some(InView::FirstOrPicked { first: self.first_rows, most })
+        self.by_estimates_beyond.into_iter().chain(among_ties).min().map(InView::AllOrPicked)
     }
 
     /// Whether, of so many rows, it leaves some out whatever their estimates. The largest may be among those.
@@ -59,15 +56,15 @@ impl Picking {
         self.by_keys_beyond.is_some_and(|most| rows > most)
     }
 
-    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound.
+    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound. The client takes up to `cap` rows.
     pub fn of(
         plan: &LogicalPlan,
         columns: impl Iterator<Item = (String, bool)>,
-        first_rows: usize,
+        cap: Option<usize>,
     ) -> Result<Self> {
         let (keys, estimates): (Vec<_>, Vec<_>) = columns.partition(|&(_, is_key)| is_key);
         let mut trace = Trace {
-            picking: Self { first_rows, ..Self::default() },
+            picking: Self::default(),
             estimates: estimates.into_iter().map(|(name, _)| name).collect(),
             keys: keys.into_iter().map(|(name, _)| [name].into()).collect(),
             order: Order::OfSubquery,
@@ -78,9 +75,8 @@ impl Picking {
             Ok(TreeNodeRecursion::Continue)
         })?;
         steps.iter().rev().try_for_each(|step| trace.follow(step))?;
-        // The subquery itself allows for the first rows of its own order.
-        if trace.order != Order::OfSubquery {
-            trace.shows_first(first_rows);
+        if let Some(rows) = cap.filter(|_| matches!(trace.order, Order::ByEstimates | Order::BySomeKeys)) {
+            trace.picks_beyond(rows);
         }
         Ok(trace.picking)
     }
@@ -152,18 +148,13 @@ impl Trace {
 
     /// These are the step's columns from the `first` on.
     fn name(&mut self, exprs: &[Expr], first: usize, step: &LogicalPlan) {
-        let before = self.keys.clone();
         for (expr, field) in exprs.iter().zip(&step.schema().fields()[first..]) {
-            let (is_estimated, expr) = (self.is_estimated(expr), expr.clone().unalias());
-            if is_estimated {
+            if self.is_estimated(expr) {
                 self.estimates.insert(field.name().clone());
-            }
-            // A name that is given to something else, as in `date_trunc('month', day) AS day`, is the key's no more.
-            for (names, before) in self.keys.iter_mut().zip(&before) {
-                match !is_estimated && expr.try_as_col().is_some_and(|it| before.contains(&it.name)) {
-                    true => names.insert(field.name().clone()),
-                    false => names.remove(field.name()),
-                };
+            } else if let Expr::Column(column) = expr.clone().unalias() {
+                for names in self.keys.iter_mut().filter(|names| names.contains(&column.name)) {
+                    names.insert(field.name().clone());
+                }
             }
         }
     }
@@ -187,10 +178,6 @@ impl Trace {
         if matches!(self.order, Order::BySomeKeys | Order::ByAllKeys) {
             self.picks_by_keys_beyond(rows);
         }
-        self.shows_first(rows);
-    }
-
-    fn shows_first(&mut self, rows: usize) {
         match self.order {
             Order::ByAllKeys => lower(&mut self.picking.among_ties_beyond, rows),
             _ => self.picks_beyond(rows),

@@ -4,7 +4,7 @@
 
 use ballpark_cluster::QueryRequest;
 use ballpark_error::{Error, Result};
-use ballpark_finalize::Largest;
+use ballpark_finalize::{InView, Largest};
 
 use crate::text::parse_share;
 
@@ -30,9 +30,9 @@ impl Default for Precision {
 
 impl Precision {
     /// A cursor, a pager or a grid may show only the first rows, and those are the luckiest.
-    pub fn first_rows(self) -> usize {
+    pub fn in_view(self) -> InView {
         const FIRST_ROWS: usize = 10;
-        self.cap.map_or(FIRST_ROWS, |rows| rows.min(FIRST_ROWS))
+        InView::First(self.cap.map_or(FIRST_ROWS, |rows| rows.min(FIRST_ROWS)))
     }
 
     pub fn with(mut self, name: &str, value: &str) -> Result<Self> {

@@ -13,7 +13,6 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Access, People, Setting, Viewer};
 use ballpark_cluster::{Caller, Role, TokenUsers};
@@ -22,8 +21,6 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 const ROLES: [(&str, Role); 3] = [("reader", Role::Reader), ("loader", Role::Loader), ("admin", Role::Admin)];
-/// A copy over the file empties it before the lines come. For so long, an empty file is taken to be in that state.
-const COPY_TAKES: Duration = Duration::from_secs(2);
 
 pub struct Tokens {
     path: PathBuf,
@@ -32,7 +29,6 @@ pub struct Tokens {
 
 struct Known {
     edition: Edition,
-    found_empty: Option<Instant>,
     /// By their tokens' hashes.
     lines: HashMap<String, Caller>,
     /// What is left of those under these revocations.
@@ -148,12 +144,7 @@ impl Tokens {
     }
 
     fn refresh(&self, known: &mut Known) -> Result<()> {
-        let now = edition(&self.path).ok();
-        let is_empty = matches!(now, Some((_, 0, ..)));
-        if is_empty && known.found_empty.get_or_insert_with(Instant::now).elapsed() < COPY_TAKES {
-            return Ok(());
-        }
-        if now != Some(known.edition) {
+        if edition(&self.path).ok() != Some(known.edition) {
             // A file that cannot be read lets nobody in: the edit that broke it may have been a revocation.
             *known = read(&self.path).map_err(|error| {
                 tracing::error!(%error, "no token is accepted until the tokens file is mended");
@@ -201,7 +192,7 @@ fn read(path: &Path) -> Result<Known> {
     for caller in callers.values_mut() {
         caller.needs_prefix = groups.contains(&caller.name) && !caller.name.contains('@');
     }
-    Ok(Known { edition, found_empty: None, lines: callers, in_force: None })
+    Ok(Known { edition, lines: callers, in_force: None })
 }
 
 #[cfg(test)]

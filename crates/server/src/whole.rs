@@ -222,7 +222,7 @@ impl Gateway {
                     let plan = wrapper.plan(columns.clone(), SystemTime::now(), clock)?;
                     let each = columns.fields().iter().enumerate();
                     let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
-                    let picking = Picking::of(&plan.logical, each, precision.first_rows())?;
+                    let picking = Picking::of(&plan.logical, each, precision.cap)?;
                     Ok(Some((wrapper, plan, picking)))
                 };
                 return self.coordinator.plan_aside(caller, planning).await;
@@ -234,7 +234,7 @@ impl Gateway {
 
 fn request_for(sql: &str, precision: Precision, picked: Option<InView>) -> QueryRequest {
     let (Precision { until, largest, confidence, .. }, in_view) =
-        (precision, picked.unwrap_or(InView::First(precision.first_rows())));
+        (precision, picked.unwrap_or(precision.in_view()));
     // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
     let max_rows = if until.is_some() { usize::MAX } else { 1 };
     QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) }

@@ -44,9 +44,7 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
     let start = first.diagnostic().and_then(|diagnostic| diagnostic.span).map(|span| span.start);
     let mut ours = match first.find_root() {
         DataFusionError::SchemaError(inner, _) => match inner.as_ref() {
-            SchemaError::FieldNotFound { field, valid_fields } => {
-                unknown_column(&crate::outer_tables::as_written(field), valid_fields)
-            }
+            SchemaError::FieldNotFound { field, valid_fields } => unknown_column(field, valid_fields),
             other => Error::user("bad_sql", other),
         },
         DataFusionError::Plan(what) if let Some(column) = ungrouped_column(what) => Error::user(

@@ -36,7 +36,6 @@ pub mod null_keys;
 mod obstacle;
 pub mod once;
 mod order;
-mod outer_tables;
 mod parameters;
 pub mod parse;
 mod query;

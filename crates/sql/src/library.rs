@@ -26,7 +26,7 @@ use super::scopes::{ColumnsFirst, Doubts};
 use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
-use super::{Reference, bare_calls, capitals, outer_tables};
+use super::{Reference, bare_calls, capitals};
 use crate::dialect::{
     self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Lossless, Mended, Spelling, TimeInZone,
 };
@@ -170,7 +170,6 @@ impl<'a> Names<'a> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
         *self.tables.stars.lock() = Stars::of(&statement);
         let (ctes, doubts) = (Ctes::of(&statement), Doubts::of(&statement));
-        outer_tables::qualify_columns(&mut statement);
         let plan = self.planner().sql_statement_to_plan(statement)?;
         doubts.settle(&plan)?;
         self.tables.stars.lock().require_replaced()?;

@@ -56,10 +56,6 @@ pub fn online() -> Optimizer {
 }
 
 pub fn all(moved: Moved) -> Optimizer {
-    let push_down = match moved {
-        Moved::All => |plan, _: &dyn OptimizerConfig| filters::push_down(plan, Moved::All),
-        Moved::Safe => |plan, _: &dyn OptimizerConfig| filters::push_down(plan, Moved::Safe),
-    };
     let lower_sieves = match moved {
         Moved::All => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::All),
         Moved::Safe => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::Safe),
@@ -77,7 +73,7 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),
-        Arc::new(Rule("push_down_filters", None, push_down)),
+        Arc::new(Rule("push_down_filters", None, |plan, _| filters::push_down(plan))),
         // A subquery in an ON has only now become a filter.
         Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),

@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, ObjectName, Query, Visit, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, ObjectName, Visit, VisitMut};
 
 /// Visits each expression before its parts.
 pub fn visit_expressions<B>(
@@ -29,54 +29,6 @@ pub fn visit_expressions_mut<B>(
         &mut |expr| visit(expr).map_break(|value| outcome = ControlFlow::Break(value));
     _ = ast::visit_expressions_mut(tree, erased);
     outcome
-}
-
-/// Whether an expression is being visited before its parts or after them.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Turn {
-    Before,
-    After,
-}
-
-/// Visits each expression that is in no subquery, in both turns.
-pub fn visit_own_expressions(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr, Turn)) {
-    _ = tree.visit(&mut Own { visit: &mut visit, subqueries: 0 });
-}
-
-struct Own<'a> {
-    visit: &'a mut dyn FnMut(&mut Expr, Turn),
-    subqueries: usize,
-}
-
-impl Own<'_> {
-    fn take(&mut self, expr: &mut Expr, turn: Turn) -> ControlFlow<()> {
-        if self.subqueries == 0 {
-            (self.visit)(expr, turn);
-        }
-        ControlFlow::Continue(())
-    }
-}
-
-impl VisitorMut for Own<'_> {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        self.take(expr, Turn::Before)
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        self.take(expr, Turn::After)
-    }
 }
 
 pub fn visit_relations<B>(

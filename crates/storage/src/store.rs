@@ -32,7 +32,6 @@ use crate::{Segment, SegmentId};
 
 const KEPT: &str = "segments";
 const DISK_FILE: &str = "disk-id";
-const TRIAL_FILE: &str = "trial.segment";
 /// Linux allows a process 65,530 mappings by default. This leaves room for the cache's.
 const MAX_OPEN_SEGMENTS: u64 = 32_768;
 
@@ -158,18 +157,8 @@ impl Store {
         self.unsound.lock().insert(id, Flaw::Unreadable).is_none()
     }
 
-    /// A file that somebody has deleted since does not count.
     pub fn has_unreadable(&self) -> bool {
-        let unsound = self.unsound.lock().clone();
-        let is_there = |id| self.path(id).try_exists().unwrap_or(true);
-        unsound.into_iter().any(|(id, flaw)| flaw == Flaw::Unreadable && is_there(id))
-    }
-
-    /// What [`Self::require_readable`] would say of a segment, for a folder that has none to try.
-    pub fn require_trial_readable(&self) -> Result<()> {
-        let path = self.scratch_dir.join(TRIAL_FILE);
-        synced_draft(&self.scratch_dir, &[1; 4096])?.persist(&path).map_err(|failed| failed.error)?;
-        Ok(read_past_the_cache(&path).and(fs::remove_file(&path))?)
+        self.unsound.lock().values().any(|flaw| *flaw == Flaw::Unreadable)
     }
 
     /// Keeps a quarantined segment again, if it now passes its checks.

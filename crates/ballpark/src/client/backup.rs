@@ -135,17 +135,20 @@ fn leave_out(
 ) -> Result<Option<Error>> {
     let Some(cause) = unread.values().next().cloned() else { return Ok(None) };
     let unsaved = backup.tables.extract_if(.., |table| unread.contains_key(&table.definition.name));
-    let ids = unsaved.map(|table| table.id).collect_vec();
-    backup.left_out_ids = ids.iter().flatten().copied().collect();
+    let unsaved: HashSet<_> = unsaved.flat_map(|table| table.segments).collect();
     backup.left_out = unread.into_keys().collect();
     let names = backup.left_out.iter().join(", ");
     if backup.tables.iter().all(|table| table.segments.is_empty()) {
         return Err(cause.during(names));
     }
-    // Names would not do: a table that was saved then may since have taken the name of one that was not.
-    let lacks_them_too =
-        |it: &Backup| ids.iter().all(|id| id.is_some_and(|id| it.left_out_ids.contains(&id)));
-    if !earlier.is_none_or(lacks_them_too) {
+    // One that was saved then may since have taken the name of one that was not.
+    let is_saved_again = |old: &BackedUpTable| {
+        backup.tables.iter().any(|it| it.definition.name == old.definition.name)
+            && !old.segments.iter().any(|id| unsaved.contains(id))
+    };
+    if earlier
+        .is_some_and(|it| !backup.left_out.is_subset(&it.left_out) || !it.tables.iter().all(is_saved_again))
+    {
         let advice = "to save the other tables, back up into a new folder";
         return Err(cause.during(format!("{names} cannot be read, so the earlier backup stays; {advice}")));
     }
@@ -542,10 +545,9 @@ fn no_rows(schema: SchemaRef) -> Source {
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
     let retention = table.retention.as_deref().map(ballpark_plan::with_units);
-    // The earlier days give the table its pace.
-    let days = table.newest_day.as_ref().map(|newest| format!("{} {newest}", table.earlier_days.join(" ")));
-    for (option, value) in [("counted_days", days), ("retention", retention)] {
-        let Some(value) = value else { continue };
+    // Going over the same days again gives the table its pace.
+    let days = table.earlier_days.iter().chain(&table.newest_day).map(|day| ("newest_day", day));
+    for (option, value) in Vec::from_iter(days.chain(retention.iter().map(|it| ("retention", it)))) {
         let (name, value) = (quoted(&table.definition.name), value.replace('\'', "''"));
         client.execute(format!("ALTER TABLE {name} SET ({option} = '{value}')")).await?;
     }

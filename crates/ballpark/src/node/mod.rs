@@ -67,7 +67,6 @@ impl MemoryFlags {
         if let Some(mebibytes) = self.memory {
             ballpark_memory::limit_to((mebibytes as usize) << 20);
         }
-        ballpark_memory::choose_page_size();
     }
 
     fn exact_limits(&self) -> ExactLimits {

@@ -19,7 +19,6 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
 use crate::WorkerNode;
-use crate::disk::CREATES_WITHIN;
 
 /// About 90 GB a day.
 const CALM_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -98,14 +97,9 @@ impl WorkerNode {
         if kept.choose(&mut rand::rng()).is_some_and(|copy| !is_readable(copy.id)) {
             kept.retain(|copy| is_readable(copy.id));
         }
+        // With no files at all, nothing shows that a fault has passed.
         if !kept.is_empty() || self.store.has_unreadable() {
             self.disk.note_whether_it_gives_copies(!kept.is_empty());
-        } else if self.disk.gives_no_copy() {
-            // No copy is left to show that the fault has passed.
-            let trial = self.disk.watch(CREATES_WITHIN, || self.store.require_trial_readable());
-            if trial.is_ok() {
-                self.disk.note_whether_it_gives_copies(true);
-            }
         }
         Ok(kept)
     }

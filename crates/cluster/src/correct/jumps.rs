@@ -38,10 +38,9 @@ pub(super) fn first_day(days: &[(i64, i64)], days_kept: i64) -> Option<i64> {
     days.last().map(|(day, _)| *day)
 }
 
-/// The first of the `days`, which are in order, from which the last is reached with no gap that needs a precedent.
-pub(super) fn start_of_last_run(days: &[(i64, i64)], days_kept: i64) -> Option<i64> {
-    let mut runs = days.chunk_by(|(day, _), (next, _)| next - day <= free_gap(days_kept));
-    runs.next_back().map(|run| run[0].0)
+/// The reckoning that has come by all of these days.
+pub(super) fn through(days: impl Iterator<Item = i64>) -> Option<Reckoning> {
+    days.map(|day| Reckoning { day, ..Reckoning::default() }).reduce(|so_far, next| so_far.moved_to(next.day))
 }
 
 /// The newest first. Only the gaps that the reckoning itself has passed are precedents. Rows that come or go behind it are none.
@@ -97,7 +96,7 @@ fn follow(from: &Reckoning, days: &[i64], days_kept: i64) -> Reckoning {
     // Deleting the rows before a jump, as to load them again, does not confirm it.
     let mut reached = passed.last().map_or(from.moved_to(from.day), |day| from.moved_to(*day));
     if from.earlier.is_empty() {
-        reached = Reckoning::through(passed.iter().copied()).unwrap_or(reached);
+        reached = through(passed.iter().copied()).unwrap_or(reached);
     }
     for &day in ahead {
         if is_jump(&reached, day, days_kept) {
@@ -146,8 +145,7 @@ mod tests {
 
     #[test]
     fn a_precedent_counts_only_while_the_table_keeps_its_rhythm() {
-        let is_held =
-            |days: &[i64], next| is_jump(&Reckoning::through(days.iter().copied()).unwrap(), next, 30);
+        let is_held = |days: &[i64], next| is_jump(&through(days.iter().copied()).unwrap(), next, 30);
         for run in 3..40 {
             for old in [&[-130, -60][..], &[-270, -180, -90], &[-1095, -730, -365]] {
                 assert!(is_held(&[old, &Vec::from_iter(0..run)].concat(), run + 60));
@@ -172,6 +170,6 @@ mod tests {
         assert_eq!(followed(30, [30, 700], 90), (30, Some(700)));
         assert_eq!(followed(30, [700], 90), (30, Some(700)));
         assert_eq!(followed(30, [-9000, -4000, 28, 29, 30, 700], 90), (30, Some(700)));
-        assert_eq!(follow(&Reckoning::through(1..=30).unwrap(), &[-9000, -4000, 30, 700], 90).day, 30);
+        assert_eq!(follow(&through(1..=30).unwrap(), &[-9000, -4000, 30, 700], 90).day, 30);
     }
 }

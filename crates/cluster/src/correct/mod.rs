@@ -46,8 +46,8 @@ const REWRITTEN_ROWS: u64 = 4 << 20;
 pub(crate) struct Besides {
     pub publication: Option<Publication>,
     pub forgets_files: bool,
-    /// Present if it is a retention's deletion.
-    pub expired: Option<retention::Pass>,
+    /// What a retention went by, and the day that it counted back from. The rows are deleted only if that still holds.
+    pub expired: Option<(retention::Expiry, i64)>,
     /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
     pub has_client: Option<HasClient>,
     pub cancellation: Cancellation,
@@ -134,10 +134,12 @@ impl Coordinator {
         let table = own.table_in(&snapshot)?;
         // Of the very version that is examined. An undo may land meanwhile, and only a commit finds that out.
         let may_get_rows_back = undo::may_get_rows_back(&history, table);
-        if besides.expired.as_ref().is_some_and(|pass| !pass.holds_for(table, &history)) {
+        drop(history);
+        if let Some((expiry, day)) = &besides.expired
+            && !(expiry.holds_for(table) && snapshot.may_count_from(table.id, *day))
+        {
             return Ok(0);
         }
-        drop(history);
         self.require_hosts(&snapshot)?;
         let has_client = || besides.has_client.as_ref().is_none_or(|has_client| has_client());
         let removed = loop {
@@ -191,7 +193,7 @@ impl Coordinator {
             publication,
             deletions,
             retention: besides.expired.as_ref().and(table.retention.clone()),
-            counted_from: besides.expired.as_ref().map(|pass| pass.counted_from),
+            counted_from: besides.expired.as_ref().map(|(_, day)| *day),
             ..Correction::of(table)
         };
         let (begun, added) = own.delivery.confirm_patiently().await?;

@@ -77,7 +77,7 @@ impl Coordinator {
         then.tables.values().find(|table| table.id == revision.table_id).cloned()
     }
 
-    /// Takes it on to a later version, over each jump that was confirmed meanwhile to days of which these segments have a row.
+    /// Takes it on to a later version, over each jump that was confirmed meanwhile to a day of which these segments have a row.
     pub(super) async fn over_confirmed_jumps(
         &self,
         Reckoned { version: since, mut reckoning }: Reckoned,
@@ -90,37 +90,13 @@ impl Coordinator {
             let after = self.catalog.at(version).await?;
             let [old, new] = [&before, &after].map(|it| it.reckonings.get(&table.id));
             if let Some(new) = new.filter(|new| old != Some(new) && new.is_just_confirmed())
-                && let Some(day) = self.still_confirmed((&after, new.day), table, now).await?
+                && self.has_row_of(table, new.day, now).await?
             {
-                reckoning = reckoning.moved_to(day);
+                reckoning = reckoning.moved_to(new.day);
             }
             before = after;
         }
         Ok(reckoning)
-    }
-
-    /// The last day that these segments have of the run that ended with a `day` that was confirmed `then`. The rows before that
-    /// run may be strays, which the admin did not mean.
-    async fn still_confirmed(
-        &self,
-        (then, day): (&Snapshot, i64),
-        table: &Table,
-        now: &Snapshot,
-    ) -> Result<Option<i64>> {
-        if self.has_row_of(table, day, now).await? {
-            return Ok(Some(day));
-        }
-        let Some(was) = then.tables.values().find(|it| it.id == table.id) else { return Ok(None) };
-        let retention = was.retention.clone().or(table.retention.clone()).unwrap_or_default();
-        let [Some(rule_then), Some(rule)] =
-            [&**was, table].map(|it| Expiry::under(retention.clone(), it, day))
-        else {
-            return Ok(None);
-        };
-        let confirmed = self.days_with_rows(then, was, &rule_then, None).await?;
-        let Some(start) = jumps::start_of_last_run(&confirmed, rule.days_kept()) else { return Ok(None) };
-        let left = self.days_with_rows(&supposing(table, now), table, &rule, Some(start)).await?;
-        Ok(left.last().map(|(day, _)| *day))
     }
 
     /// An expiry that counted from this `day`, as it would have been for these segments. `from` is where the reckoning is known
@@ -144,7 +120,12 @@ impl Coordinator {
         let Some(rule) = retention.and_then(|retention| Expiry::under(retention, table, day)) else {
             return Ok((Reckoned { version, reckoning: from }, None));
         };
-        let days = self.days_with_rows(&supposing(table, now), table, &rule, None).await?;
+        let mut supposed = now.without_projections();
+        // The table's marks stand for other rows.
+        supposed
+            .tables
+            .insert(table.name.clone(), Arc::new(Table { last_loads: rand::random(), ..table.clone() }));
+        let days = self.days_with_rows(&supposed, table, &rule, None).await?;
         let reckoning = jumps::reckon(&from.moved_to(from.day.min(day)), &days, rule.days_kept());
         let rewrite = match rule.due_on(reckoning.day) {
             Some(condition) => self.plan_deletion(&table.name, Some(&condition)).await?.rewrite,
@@ -171,14 +152,4 @@ impl Coordinator {
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
         Ok(!self.examine(&table, &rewrite, &mut HashMap::new(), now, &delivery).await?.is_empty())
     }
-}
-
-/// A snapshot in which the table has these segments.
-fn supposing(table: &Table, now: &Snapshot) -> Snapshot {
-    let mut supposed = now.without_projections();
-    // The table's marks stand for other rows.
-    supposed
-        .tables
-        .insert(table.name.clone(), Arc::new(Table { last_loads: rand::random(), ..table.clone() }));
-    supposed
 }

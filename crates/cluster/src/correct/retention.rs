@@ -87,29 +87,9 @@ impl Expiry {
         let kept = parse_interval_month_day_nano(&self.retention).unwrap_or_default();
         i64::from(kept.months) * 30 + i64::from(kept.days) + kept.nanoseconds / NANOSECONDS_IN_DAY
     }
-}
 
-/// What a pass went by. Its rows are deleted only if that still holds.
-pub(crate) struct Pass {
-    expiry: Expiry,
-    table_id: u64,
-    version: u64,
-    pub counted_from: i64,
-}
-
-impl Pass {
-    /// Loads that only add rows, and compactions, change the segments, but cannot take the newest day away.
-    pub(super) fn holds_for(&self, table: &Table, history: &History) -> bool {
-        let Some(now) = Expiry::of(table, self.expiry.today) else { return false };
-        let has_only_grown = || {
-            let (oldest, revisions) = history.revisions(table.id);
-            let mut since = revisions.iter().filter(|it| it.version > self.version);
-            oldest.version <= self.version && since.all(|it| it.rewrite.is_none() && it.undone_load.is_none())
-        };
-        let has_same_rule = (&now.retention, &now.column) == (&self.expiry.retention, &self.expiry.column);
-        table.id == self.table_id
-            && history.latest().may_count_from(table.id, self.counted_from)
-            && (now == self.expiry || has_same_rule && has_only_grown())
+    pub(super) fn holds_for(&self, table: &Table) -> bool {
+        Self::of(table, self.today).as_ref() == Some(self)
     }
 }
 
@@ -140,8 +120,7 @@ impl Coordinator {
                     return Ok(0);
                 };
                 let plan = self.plan_deletion(&table.name, Some(&condition)).await?;
-                let pass = Pass { expiry, table_id: table.id, version: snapshot.version, counted_from: day };
-                self.correct(&plan, Besides { expired: Some(pass), ..Besides::default() }).await
+                self.correct(&plan, Besides { expired: Some((expiry, day)), ..Besides::default() }).await
             };
             match deleting.await {
                 Ok(0) => {}
@@ -176,7 +155,7 @@ impl Coordinator {
                 days.retain(|(day, _)| *day <= first.day);
                 let real = jumps::first_day(&days, expiry.days_kept())
                     .filter(|day| Some(*day) < days.last().map(|it| it.0));
-                Reckoning::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= real))
+                jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= real))
                     .unwrap_or(first)
             }
         };
@@ -232,9 +211,7 @@ impl Coordinator {
             {
                 let days = self.days_with_rows(&snapshot, then, &expiry, None).await?;
                 let first = jumps::first_day(&days, expiry.days_kept());
-                return Ok(Reckoning::through(
-                    days.iter().map(|it| it.0).take_while(|day| Some(*day) <= first),
-                ));
+                return Ok(jumps::through(days.iter().map(|it| it.0).take_while(|day| Some(*day) <= first)));
             }
         }
         Ok(None)
@@ -274,14 +251,8 @@ impl Coordinator {
         Ok(days.zip(counts).collect())
     }
 
-    /// An admin confirms the rows that the table has. A day beyond those would confirm strays that are yet to come. So one that
-    /// no row precedes can only put the reckoning back, and otherwise there is no change.
-    pub(crate) async fn confirmation(
-        &self,
-        snapshot: &Snapshot,
-        table_id: u64,
-        day: i64,
-    ) -> Result<Option<Change>> {
+    /// An admin confirms the rows that the table has. A day beyond those would confirm strays that are yet to come.
+    pub(crate) async fn confirmation(&self, snapshot: &Snapshot, table_id: u64, day: i64) -> Result<Change> {
         let snapshot = Snapshot { viewpoint: None, ..snapshot.clone() };
         let (mut day, mut from) = (day, snapshot.reckonings.get(&table_id).cloned());
         if let Some(table) = snapshot.tables.values().find(|table| table.id == table_id)
@@ -296,11 +267,9 @@ impl Coordinator {
                     *from = from.moved_to(day);
                 }
             }
-        } else if from.as_ref().is_none_or(|from| from.day <= day) {
-            return Ok(None);
         }
         let earlier = from.map(|from| from.moved_to(day).earlier).unwrap_or_default();
         let reckoning = Reckoning { day, earlier, jumped_to: Some(day) };
-        Ok(Some(Change::Reckon { table_id, reckoning }))
+        Ok(Change::Reckon { table_id, reckoning })
     }
 }

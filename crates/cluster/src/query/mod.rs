@@ -64,7 +64,7 @@ use self::metrics::Metrics;
 use self::planner::Planner;
 use self::publisher::Publisher;
 use self::registry::{Admitted, Registry};
-use self::resume::{Bookmark, Replays};
+use self::resume::Bookmark;
 use self::ripple::Ended;
 use self::run::Run;
 pub(crate) use self::run::until;
@@ -88,7 +88,6 @@ pub(crate) struct Queries {
     planner: Planner,
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
-    replays: Replays,
     throttle: throttle::Throttle,
     undelivered: Undelivered,
     unread: Arc<unread::Ledger>,
@@ -113,7 +112,6 @@ impl Queries {
                 memory.map_or_else(Memory::of_this_machine, Memory::new),
             ),
             registry: Arc::default(),
-            replays: Replays::new(),
             throttle: throttle::Throttle::new(),
             undelivered: Undelivered::default(),
             unread: Arc::default(),
@@ -219,11 +217,7 @@ impl Coordinator {
             // It reads its own snapshot, but under the grants of the moment.
             self.newest_snapshot(request.may_leave).await?;
         }
-        let open = |token: &String| -> Result<Bookmark> {
-            let mut bookmark = Bookmark::open(token, &self.catalog.secret(), &request.sql, caller)?;
-            bookmark.replayed_for = self.queries.replays.time_of(token);
-            Ok(bookmark)
-        };
+        let open = |token: &String| Bookmark::open(token, &self.catalog.secret(), &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
         let unread = self.unread(caller)?;
         let (ticket, admitted) = self.admit_query(caller, resumed.as_ref())?;
@@ -298,7 +292,7 @@ impl Coordinator {
         admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         self.leave_note_soon();
         let task = tokio::spawn(run.finish(query, timeout, feed.cancellation(), has_client).instrument(span));
-        Ok(feed.into_stream(self.queries.replays.clone(), (admitted, AbortOnDropHandle::new(task))))
+        Ok(feed.into_stream((admitted, AbortOnDropHandle::new(task))))
     }
 
     fn plan_query(

@@ -199,10 +199,7 @@ impl<'a> Nested<'a> {
             let (mut run, feed) = self.run.for_block(at, Reading::Online(block.plan.clone()), &sender);
             // With no outer query to ask, it would stop by its own error.
             run.request.until.take_if(|_| !plan.has_estimates());
-            feeds.push(
-                feed.into_stream(self.run.coordinator.queries.replays.clone(), ())
-                    .map(move |update| (at, update)),
-            );
+            feeds.push(feed.into_stream(()).map(move |update| (at, update)));
             reading.push(async move {
                 let mut analysis = Analysis::default();
                 (at, run.read_block(block, &mut analysis).await, run.publisher.latest().clone(), analysis)

@@ -25,7 +25,7 @@ use tokio::sync::{broadcast, watch};
 use super::admission::{Class, Ticket};
 use super::pacing::MOST_STEPS;
 use super::reach::Reach;
-use super::resume::{Bookmark, Grain, Replays};
+use super::resume::{Bookmark, Grain};
 use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
@@ -95,8 +95,6 @@ pub(super) struct Feed {
     age_at_start: Duration,
     /// The token of rounds that are being replayed. Its client keeps showing their rows only while that stays the same.
     replayed: Option<String>,
-    /// By earlier streams.
-    replayed_for: Duration,
     cancellation: Cancellation,
     refocus: LatestRefocus,
     reach: LatestReach,
@@ -147,7 +145,6 @@ impl Publisher {
             secret,
             age_at_start,
             replayed: request.resume.clone().filter(|_| !bookmark.route.is_empty()),
-            replayed_for: bookmark.replayed_for,
             updates: receiver,
             latest: latest.clone(),
             began,
@@ -444,7 +441,7 @@ impl Feed {
     }
 
     /// `owned` lives until the last update has been taken, or the stream is dropped.
-    pub fn into_stream(mut self, replays: Replays, owned: impl Send + 'static) -> BoxStream<'static, Update> {
+    pub fn into_stream(mut self, owned: impl Send + 'static) -> BoxStream<'static, Update> {
         let mut last = self.latest.lock().clone();
         let stream = async_stream::stream! {
             // An update with a new round, until that is cleared.
@@ -488,9 +485,9 @@ impl Feed {
                     last.answer = answer;
                     break;
                 }
-                if self.replayed.as_ref() == Some(&last.resume) {
-                    replays.note(&last.resume, self.replayed_for + last.elapsed);
-                } else if let Some(aged) = Bookmark::aged(&last.resume, &self.secret, self.age_at_start, last.elapsed) {
+                if self.replayed.as_ref() != Some(&last.resume)
+                    && let Some(aged) = Bookmark::aged(&last.resume, &self.secret, self.age_at_start, last.elapsed)
+                {
                     last.resume = aged;
                 }
                 yield Update { answer, ..last.clone() };

@@ -14,19 +14,15 @@ use ballpark_plan::Recipe;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use hmac::{Hmac, Mac};
-use moka::policy::EvictionPolicy;
-use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::QueryRequest;
 use super::route::Route;
 use crate::Caller;
 
 const SIGNATURE_BYTES: usize = 32;
-/// How many tokens' replays are remembered.
-const MOST_REPLAYS: u64 = 4096;
 /// The most that wall clocks are believed about the time since a token's last round.
 const LONGEST_MOVE: Duration = Duration::from_secs(10);
 
@@ -39,9 +35,6 @@ pub(super) struct Bookmark {
     pub asked: SystemTime,
     /// How old it was at its last round, by clocks that cannot jump.
     pub age_at_round: Duration,
-    /// The time that this coordinator has spent on replaying this very token.
-    #[serde(skip)]
-    pub replayed_for: Duration,
     pub snapshot: u64,
     pub fingerprint: Fingerprint,
     /// A later snapshot, in which the projections that it reads had caught up with its own.
@@ -83,7 +76,6 @@ impl Bookmark {
             sql: Sha256::digest(&request.sql).into(),
             asked,
             age_at_round: Duration::ZERO,
-            replayed_for: Duration::ZERO,
             snapshot,
             fingerprint: Fingerprint::default(),
             projections_of: None,
@@ -110,8 +102,7 @@ impl Bookmark {
     }
 
     pub fn age(&self) -> Duration {
-        let least = self.age_at_round + self.replayed_for;
-        self.asked.elapsed().unwrap_or_default().clamp(least, least + LONGEST_MOVE)
+        self.asked.elapsed().unwrap_or_default().clamp(self.age_at_round, self.age_at_round + LONGEST_MOVE)
     }
 
     pub fn seal(&self, secret: &[u8]) -> String {
@@ -147,25 +138,6 @@ impl Bookmark {
         let (body, signature) = token.split_at(token.len().checked_sub(SIGNATURE_BYTES)?);
         signer(secret, body).verify_slice(signature).ok()?;
         postcard::from_bytes(body).ok()
-    }
-}
-
-/// How long each recent token has been replayed here. A token must stay the same while it is, and so cannot note that itself.
-#[derive(Clone)]
-pub(super) struct Replays(Cache<u128, Duration>);
-
-impl Replays {
-    pub fn new() -> Self {
-        Self(Cache::builder().max_capacity(MOST_REPLAYS).eviction_policy(EvictionPolicy::lru()).build())
-    }
-
-    pub fn time_of(&self, token: &str) -> Duration {
-        self.0.get(&xxh3_128(token.as_bytes())).unwrap_or_default()
-    }
-
-    /// A stream that its client has left may run on for a while, beside the next.
-    pub fn note(&self, token: &str, time: Duration) {
-        self.0.insert(xxh3_128(token.as_bytes()), time.max(self.time_of(token)));
     }
 }
 

@@ -6,27 +6,16 @@ use std::time::{Duration, SystemTime};
 use ballpark_catalog::Snapshot;
 use ballpark_error::Error;
 
-use super::QueryRequest;
 use super::run::Run;
-use crate::{Caller, Coordinator, Role};
+use crate::Role;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 impl Run {
-    pub(super) fn revocation(&self) -> impl Future<Output = Error> + use<> {
-        self.coordinator.revocation(self.request.clone(), self.snapshot.clone(), self.caller.clone())
-    }
-}
-
-impl Coordinator {
     /// Whenever grants, views or what its token gives have changed, the query is authorised again, just as it would be if it were resumed.
-    pub fn revocation(
-        self: &Arc<Self>,
-        request: QueryRequest,
-        snapshot: Arc<Snapshot>,
-        mut caller: Caller,
-    ) -> impl Future<Output = Error> + use<> {
-        let coordinator = self.clone();
+    pub(super) fn revocation(&self) -> impl Future<Output = Error> + use<> {
+        let (coordinator, request) = (self.coordinator.clone(), self.request.clone());
+        let (snapshot, mut caller) = (self.snapshot.clone(), self.caller.clone());
         async move {
             let (mut judged, mut judged_as, mut last_look) =
                 (snapshot.clone(), caller.clone(), Ok(caller.clone()));

@@ -242,10 +242,10 @@ impl Run {
             Err(error) if error.code == ESTRANGED => Ending::Exact(
                 self.start_again_exactly("its workers cannot get what they need from each other").await?,
             ),
-            // Only a subquery, or a condition beside one, can have been asked too soon, and that takes two tables.
+            // Only a subquery beside a join can have been asked too soon, and that takes three tables.
             Err(error)
                 if ["bad_value", "overflow", "division_by_zero"].contains(&error.code.as_str())
-                    && self.publisher.latest().inputs.len() >= 2 =>
+                    && self.publisher.latest().inputs.len() >= 3 =>
             {
                 let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
                 let (now, code) = (self.caller.now(self.publisher.bookmark().asked), error.code.clone());

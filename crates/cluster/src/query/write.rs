@@ -149,16 +149,9 @@ impl Run {
     ) -> Result<String> {
         let coordinator = self.coordinator.clone();
         let mut confirmation = None;
-        if let Write::Define { change: Change::Reckon { table_id, reckoning }, outcome } = write
-            && reckoning.is_just_confirmed()
-        {
-            confirmation =
-                Some(match coordinator.confirmation(&self.snapshot, *table_id, reckoning.day).await? {
-                    Some(change) => Write::Define { change, outcome: outcome.clone() },
-                    None => Write::Nothing {
-                        outcome: "the table has no row up to that day, so nothing is confirmed".into(),
-                    },
-                });
+        if let Write::Define { change: Change::Reckon { table_id, reckoning }, outcome } = write {
+            let change = coordinator.confirmation(&self.snapshot, *table_id, reckoning.day).await?;
+            confirmation = Some(Write::Define { change, outcome: outcome.clone() });
         }
         match confirmation.as_ref().unwrap_or(write) {
             Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),

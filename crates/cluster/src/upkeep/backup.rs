@@ -40,9 +40,6 @@ pub struct Backup {
     /// The tables that it lacks, since some of their rows had no copy in reach.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<String>,
-    /// The [`BackedUpTable::id`] of each of those. Older backups do not say.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub left_out_ids: BTreeSet<u64>,
     /// The notes of the restores that have not ended, each with the [`Self::identity`] of its backup. No folder's list has these.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unfinished_restores: BTreeMap<String, String>,
@@ -61,9 +58,6 @@ pub struct Backup {
 pub struct BackedUpTable {
     #[serde(flatten)]
     pub definition: Definition,
-    /// It outlasts a renaming, and no later table of the same name has it. Older backups do not say.
-    #[serde(default)]
-    pub id: Option<u64>,
     pub rows: u64,
     /// Without these, `ballpark sync` would load them all again after a restore.
     pub files: BTreeMap<String, String>,
@@ -182,7 +176,6 @@ impl BackedUpTable {
         Self {
             notes: notes.collect(),
             definition: table.definition(),
-            id: Some(table.id),
             rows: table.rows(),
             files,
             receipts,
@@ -345,7 +338,6 @@ impl Coordinator {
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,
             left_out: BTreeSet::new(),
-            left_out_ids: BTreeSet::new(),
             views: snapshot
                 .views
                 .iter()

@@ -52,8 +52,6 @@ pub(crate) struct Doubts {
     earlier_cluster: OnceLock<u128>,
     /// A worker has come that had joined before, so a catalog that has none is an old one.
     has_met_a_member: AtomicBool,
-    /// A mirror has had entries that the log lacked, since this coordinator last served.
-    was_overtaken: AtomicBool,
     /// Those that have been heard of, and that the log did not bear out.
     missed: Mutex<Vec<Marks>>,
     /// The last number that a snapshot may have been shown under, before the log lost it.
@@ -70,12 +68,11 @@ pub(crate) struct Doubts {
 impl Doubts {
     pub fn new(dir: &Path, settings: Settings, is_trusted: bool, is_new: bool) -> Result<Self> {
         let earlier_cluster = remembered_cluster(dir)?.map(OnceLock::from).unwrap_or_default();
-        let (hearing, has_met_a_member, was_overtaken, missed, lost_number, adding) = Default::default();
+        let (hearing, has_met_a_member, missed, lost_number, adding) = Default::default();
         Ok(Self {
             hearing,
             earlier_cluster,
             has_met_a_member,
-            was_overtaken,
             missed,
             lost_number,
             adding,
@@ -233,9 +230,6 @@ impl Coordinator {
                     sleep(ASK_LATECOMERS_EVERY).await;
                 }
             }
-            if self.doubts.was_overtaken.swap(false, Relaxed) {
-                self.renounce_if_another_catalog_serves().await;
-            }
             match self.skip_lost_numbers().await {
                 Ok(()) => self.confirm(lapse),
                 Err(error) => {
@@ -340,9 +334,7 @@ impl Coordinator {
         if let Some(awaited) = hearing.awaited_at_a_cold_start(snapshot) {
             return Some(at_a_cold_start(&awaited));
         }
-        if has_lost_entries
-            && let Some(awaited) = hearing.awaited_on_their_own_disks(snapshot, self.marks.is_copy())
-        {
+        if has_lost_entries && let Some(awaited) = hearing.awaited_on_their_own_disks(snapshot) {
             return Some(without_their_disks(&awaited));
         }
         let is_over = hearing.patience(snapshot, has_lost_entries).is_some_and(|it| since_last_answer >= it);
@@ -496,7 +488,6 @@ impl Coordinator {
                         "the catalog was rolled back, and catches up"
                     );
                     self.renounce_if_succeeded(&before);
-                    self.doubts.was_overtaken.store(self.has_caught_up(), Relaxed);
                     let shown = excerpt.end() + SKIPPED_AFTER_A_LOSS;
                     self.doubts.lost_number.fetch_max(shown, Relaxed);
                     self.doubt_if_behind();

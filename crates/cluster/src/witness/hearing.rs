@@ -12,7 +12,7 @@
 //! So at a *cold start*, when no witness that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
 //!
 //! One that comes on an empty disk cannot tell what it had, and is done without, or no disk could be replaced. But a log that
-//! has lost entries is not believed if most of the witnesses' disks are gone too, or are copies.
+//! has lost entries is not believed if most of the witnesses' disks are gone too.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -86,24 +86,15 @@ impl Hearing {
         (!unheard.is_empty() && !witnesses(snapshot).any(has_served)).then_some(unheard)
     }
 
-    /// The witnesses that have come on new disks or on copies, if most hosts have answered and cannot vouch. Their own may only be
-    /// unmounted. A cluster that was copied whole has no others to wait for. And copies are done without unless the coordinator
-    /// `is_on_a_copy` too, since its own marks otherwise say what was acknowledged.
-    pub fn awaited_on_their_own_disks<'s>(
-        &self,
-        snapshot: &'s Snapshot,
-        is_on_a_copy: bool,
-    ) -> Option<Vec<&'s Worker>> {
+    /// The witnesses that have come on new disks, if most hosts have answered and cannot vouch. Theirs may only be unmounted.
+    pub fn awaited_on_their_own_disks<'s>(&self, snapshot: &'s Snapshot) -> Option<Vec<&'s Worker>> {
         let usual = usual_witnesses(snapshot);
         let harmed = witnesses(snapshot).filter(|it| self.word_of(it).is_some() && !self.vouches(it, &usual));
         let harmed_hosts = harmed.clone().unique_by(|it| &it.host).count();
         let are_most =
             harmed_hosts > 1 && 2 * harmed_hosts > witnesses(snapshot).unique_by(|it| &it.host).count();
-        let are_copies_awaited = is_on_a_copy && witnesses(snapshot).any(|it| self.vouches(it, &usual));
-        let is_replaced = |it: &&Worker| {
-            self.word_of(it).is_some_and(|word| word.disk != it.disk || word.is_copy && are_copies_awaited)
-        };
-        let replaced: Vec<_> = harmed.filter(is_replaced).collect();
+        let replaced: Vec<_> =
+            harmed.filter(|it| self.word_of(it).is_some_and(|word| word.disk != it.disk)).collect();
         (are_most && !replaced.is_empty()).then_some(replaced)
     }
 

@@ -223,10 +223,7 @@ impl Coordinator {
     pub(super) fn bears_out(&self, marks: &Marks) -> bool {
         marks.acknowledged == 0
             || Some(marks.cluster) != self.cluster()
-            || self.log_has(marks.acknowledged, marks.fingerprint)
-    }
-
-    pub(crate) fn log_has(&self, version: u64, fingerprint: Fingerprint) -> bool {
-        version <= self.catalog.known().version && self.catalog.fingerprint(version).matches(fingerprint)
+            || marks.acknowledged <= self.catalog.known().version
+                && self.catalog.fingerprint(marks.acknowledged).matches(marks.fingerprint)
     }
 }

@@ -61,14 +61,6 @@ impl Coordinator {
         }
     }
 
-    /// Before one that has had to catch up writes again. What it lacked may be from a coordinator that it knew of, and that has
-    /// been started again on another catalog while this one was out of reach.
-    pub(super) async fn renounce_if_another_catalog_serves(&self) {
-        if let Err(error) = self.require_no_other_catalog().await {
-            self.catalog.renounce(Error::transient("coordinator_replaced", error.message));
-        }
-    }
-
     /// For one that is starting, as a lost machine's does when that comes back.
     pub(super) async fn require_no_other_catalog(&self) -> Result<()> {
         let Some(own) = self.catalog.folder().await else { return Ok(()) };

@@ -93,8 +93,6 @@ impl SpillFile for Checked<Arc<dyn SpillFile>> {
 
 impl Write for Checked<Box<dyn SpillWriter>> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        // A spill is written in one step, which holds all of its rows.
-        ballpark_memory::carry_on().map_err(io::Error::other)?;
         let written = self.inner.write(bytes)?;
         let mut blocks = self.blocks.lock();
         for part in bytes[..written].chunks(BLOCK_BYTES) {

@@ -26,7 +26,6 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::sandbox::{Condition, WEIGH_EVERY};
-use super::turns::Asker;
 
 /// The code of the error for an attempt that made way for others.
 pub const CROWDED_OUT: &str = "crowded_out";
@@ -43,8 +42,6 @@ pub const VERDICTS: [&str; 4] = [CROWDED_OUT, NODE_IS_FULL, LIKELY_GREEDY, OUT_O
 const EASING: Duration = Duration::from_secs(1);
 /// How long one that has closed has to leave before the next makes way, and the same on a node that is nearly full.
 const TO_LEAVE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(100));
-/// One that takes longer to leave may be stuck, so its query's next attempt waits for it no more.
-const LONGEST_LEAVING: Duration = Duration::from_secs(10);
 /// An attempt that has been open or closed for so long is not about to come or go.
 const SETTLED: Duration = Duration::from_secs(2);
 /// A query with estimates may keep memory on a node for so long between two of its tasks.
@@ -69,21 +66,9 @@ pub(super) fn join(condition: &Arc<Condition>) {
     all.push(Arc::downgrade(condition));
 }
 
-/// Those that may hold memory.
-fn present() -> Vec<Arc<Condition>> {
-    let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
-    all.into_iter().filter(|it| !it.has_left()).collect()
-}
-
 /// Whether attempts are being ended for want of memory just now.
 pub(super) fn is_making_room() -> bool {
     SHORT_AT.lock().is_some_and(|at| at.elapsed() < TO_LEAVE.1)
-}
-
-/// Whether an earlier attempt of this query has closed, and is still freeing what it held.
-pub(super) fn is_leaving(asker: Asker) -> bool {
-    let mut own = present().into_iter().filter(|it| it.asker.query == asker.query);
-    own.any(|it| it.closed.get().is_some_and(|at| at.elapsed() < LONGEST_LEAVING))
 }
 
 pub(super) fn holds_little() -> bool {
@@ -129,7 +114,8 @@ impl Company {
 impl Condition {
     /// The others that may hold memory.
     pub fn neighbours(&self) -> Vec<Arc<Self>> {
-        present().into_iter().filter(|it| !std::ptr::eq(&**it, self)).collect()
+        let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
+        all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && !it.has_left()).collect()
     }
 
     fn make_way(&self) {

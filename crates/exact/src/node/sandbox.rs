@@ -31,9 +31,6 @@ use crate::Holder;
 pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
 /// By then, the network's threads too have dropped what they had of an attempt whose own threads have ended.
 const FREEING: Duration = Duration::from_millis(100);
-/// A busy thread sees only this often that its runtime has been shut down, and a poll may take over a hundred batches.
-/// With 1, a task that yields would be polled again before those that wait.
-const POLLS_BETWEEN_LOOKS: u32 = 3;
 /// Once more than so many attempts have been open for so long, they step back for the next that opens.
 const MOST_LONG_EQUALS: usize = 8;
 const LONG: Duration = Duration::from_secs(1);
@@ -167,7 +164,7 @@ impl Soundness {
 impl Sandbox {
     /// It makes a folder, which on a disk that is busy syncing can take seconds.
     pub async fn open(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
-        while crowd::is_making_room() || was_crowded && crowd::is_leaving(asker) {
+        while crowd::is_making_room() {
             tokio::time::sleep(WEIGH_EVERY).await;
         }
         let open = move || Self::open_here(allowance, asker, was_crowded);
@@ -201,7 +198,6 @@ impl Sandbox {
             .thread_name("exact")
             .thread_stack_size(ballpark_sql::STACK_BYTES)
             .enable_time()
-            .event_interval(POLLS_BETWEEN_LOOKS)
             .on_thread_start(move || {
                 shared.present.fetch_add(1, Relaxed);
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());

@@ -219,7 +219,6 @@ fn check_guess(cells: &[Option<Cell>], column: &Column) -> Result<()> {
         return Err(column.doubt(nested));
     }
     column.check_values(cells.iter().flatten().map(|it| &*it.text))?;
-    column.check_thousands(texts(true))?;
     column.check_strings(texts(true))
 }
 

@@ -10,7 +10,7 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -19,9 +19,8 @@ use ballpark_sql::type_name;
 use ballpark_storage::{LogicalType, convert, disguise_of, stored_type, undictionary, widens};
 
 use super::calendar::Calendar;
-use super::notation::{Decimals, Notation};
 use super::values;
-use crate::options::{Source, TextOptions};
+use crate::options::Source;
 use crate::reading::{Column, Origin};
 
 pub const UUID: DataType = DataType::FixedSizeBinary(16);
@@ -114,17 +113,6 @@ impl Leaf {
         })
     }
 
-    /// What the column's numbers count, if they are made of its durations or times.
-    pub(crate) fn tick_in(&self, column: &Column) -> Option<&'static str> {
-        let (DataType::Duration(unit) | DataType::Timestamp(unit, _)) = self.data_type else { return None };
-        (column.origin == Origin::Named && column.data_type.is_numeric()).then_some(match unit {
-            TimeUnit::Second => "seconds",
-            TimeUnit::Millisecond => "milliseconds",
-            TimeUnit::Microsecond => "microseconds",
-            TimeUnit::Nanosecond => "nanoseconds",
-        })
-    }
-
     /// Whether its type is one that can go into the column. Some values still may not.
     pub fn require_fit(&self, column: &Column) -> Result<()> {
         column.check_leaf(self)?;
@@ -142,13 +130,7 @@ impl Leaf {
         Err(Error::user("schema_mismatch", message))
     }
 
-    pub fn read(
-        &self,
-        root: &ArrayRef,
-        column: &Column,
-        calendar: Calendar,
-        flags: &TextOptions,
-    ) -> Result<ArrayRef> {
+    pub fn read(&self, root: &ArrayRef, column: &Column, calendar: Calendar) -> Result<ArrayRef> {
         let mut values = root.clone();
         for &at in &self.path {
             let field = values.as_struct().column(at);
@@ -163,7 +145,7 @@ impl Leaf {
         }
         let values = plain(&calendar.to_gregorian(values, column)?)?;
         let converted = match column.origin {
-            Origin::Named => convert_as_named(&values, column, flags),
+            Origin::Named => convert_as_named(&values, column),
             _ => convert(&values, &column.data_type).map_err(|error| match column.data_type {
                 DataType::Timestamp(..) => {
                     Error { message: format!("{error}, with --type {}=TIMESTAMP", column.name), ..error }
@@ -192,7 +174,7 @@ fn renamed(values: ArrayData, to: &DataType) -> Result<ArrayData> {
 }
 
 /// Floats, decimals and times may be rounded. An integer must be whole.
-fn convert_as_named(values: &ArrayRef, column: &Column, flags: &TextOptions) -> Result<ArrayRef> {
+fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
     let strictly = |values: &ArrayRef, to| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
         cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
@@ -216,16 +198,10 @@ fn convert_as_named(values: &ArrayRef, column: &Column, flags: &TextOptions) -> 
         if *to == DataType::Utf8View {
             return Ok(texts);
         }
-        // What the text files of the same load have shown says nothing of these texts. Only a flag does.
-        let notation = Notation {
-            decimals: flags.decimal.filter(|_| !is_spelled).map_or(Decimals::Plain, Decimals::Known),
-            percent: flags.percent,
-            dates: flags.dates,
-            has_short_years: flags.dates.is_some(),
-            ..Notation::default()
-        };
-        let column = &Column { notation, ..column.clone() };
-        return values::parse(texts.as_string_view().iter(), column).map_err(|misfit| misfit.error(column));
+        // These texts are plain, whichever notation the text files of the same load have.
+        let plain = Column { notation: Default::default(), ..column.clone() };
+        let parsed = values::parse(texts.as_string_view().iter(), &plain);
+        return parsed.map_err(|misfit| misfit.error(column));
     }
     let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;
     if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {

@@ -471,15 +471,7 @@ impl Batches {
         let columns = self.bound.iter().map(|(leaf, root, at)| {
             let nth = self.roots.partition_point(|other| other < root);
             let column = &self.assembly.reading.columns[*at];
-            Ok((
-                *at,
-                compact(&leaf.read(
-                    &roots[nth],
-                    column,
-                    self.calendars[nth],
-                    &self.assembly.reading.options.text,
-                )?),
-            ))
+            Ok((*at, compact(&leaf.read(&roots[nth], column, self.calendars[nth])?)))
         });
         self.assembly.rows(columns.collect::<Result<_>>()?, roots[0].len())
     }

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
 use ballpark_error::Error;
-use ballpark_sql::dialect::outgrows_float;
+use ballpark_sql::dialect::{AMOUNT_PLACES, outgrows_float};
 use ballpark_sql::type_name;
 
 use super::notation::{Amount, PERCENT, WrittenDate, formula_text};
@@ -304,8 +304,6 @@ fn is_finer_than_nanoseconds(time: &str) -> bool {
 
 /// Of a number: whether a double would lose any of its digits. One with an exponent was a float all along.
 pub fn outgrows_double(number: &str) -> bool {
-    /// No amount has more places than this. A number that does was printed from a double.
-    const AMOUNT_PLACES: usize = 6;
     let nearest = || number.parse::<f64>().unwrap_or(f64::NAN);
     if let Some((mantissa, _)) = number.split_once(['e', 'E']) {
         return mantissa.contains(|digit| ('1'..='9').contains(&digit))

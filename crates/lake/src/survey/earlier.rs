@@ -63,15 +63,7 @@ impl Seen {
             _ if was_untyped || may_be_versions => found.push(Finding::Settled(name.clone())),
             _ => {}
         }
-        let ticks = Vec::from_iter(self.leaves.iter().filter_map(|leaf| leaf.tick_in(column)));
-        if let Some(&tick) = ticks.first() {
-            if let Some(other) = ticks.into_iter().chain(earlier.unit_of(&name)).find(|it| *it != tick) {
-                let why = format!("its numbers would be {tick} from one file and {other} from another");
-                return Err(refusal(&name, why, "write all of a table's files in one unit"));
-            }
-            column.notation.unit = tick.into();
-            found.push(Finding::Unit(name, tick.into()));
-        } else if column.data_type.is_numeric() {
+        if column.data_type.is_numeric() {
             match (earlier.unit_of(&name), evidence.numbers.units.iter().next()) {
                 (Some(had), Some((unit, seen)))
                     if column.origin != Origin::Named && !may_be_same_unit(had, unit) =>

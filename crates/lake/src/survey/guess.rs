@@ -30,7 +30,7 @@ pub struct Guess {
     padded_labels: Option<Vec<u64>>,
     /// Present if quoted values might prove its numbers to be versions or codes.
     versions: Option<Versions>,
-    /// Present if only habit would say that a `1.250` in it is a fraction.
+    /// Present if only habit says that its `1.250` is a fraction.
     thousands: Option<Thousands>,
 }
 
@@ -40,7 +40,7 @@ impl Guess {
             (column.data_type == DataType::Utf8View, column.origin == Origin::Guessed);
         let (is_numeric, numbers) = (column.data_type.is_numeric(), &evidence.numbers);
         let is_plain = is_numeric && numbers.rewritten.count == 0;
-        let is_by_habit = column.notation.decimals == Decimals::Plain && !column.data_type.is_integer();
+        let is_by_habit = column.notation.decimals == Decimals::Plain && numbers.plain_either.count > 0;
         Self {
             has_chosen_type: is_new && column.origin != Origin::Named,
             text: evidence.text_limits().filter(|_| is_text && is_guessed),
@@ -58,9 +58,7 @@ impl Column {
             widest.as_ref() == Some(&self.data_type) && leaf.logical_type == self.logical_type
         };
         let is_foreseen = !self.guess.has_chosen_type || leaf.data_type.is_null() || is_covered();
-        let unit = &self.notation.unit;
-        let has_other_unit = !unit.is_empty() && leaf.tick_in(self).is_some_and(|tick| tick != unit);
-        if is_foreseen && !has_other_unit { Ok(()) } else { Err(self.doubt(&leaf.data_type.to_string())) }
+        if is_foreseen { Ok(()) } else { Err(self.doubt(&leaf.data_type.to_string())) }
     }
 
     /// For the values of a batch of CSV or JSON.
@@ -97,13 +95,8 @@ impl Column {
         {
             return Err(self.doubt(text));
         }
-        Ok(())
-    }
-
-    /// For fields of CSV, and strings of JSON.
-    pub(crate) fn check_thousands<'a>(&self, texts: impl Iterator<Item = &'a str>) -> Result<()> {
         let Some(mut thousands) = self.guess.thousands else { return Ok(()) };
-        for text in texts.map(str::trim_ascii).filter(|text| !self.nulls.iter().any(|it| it == text)) {
+        for text in values.filter(is_value) {
             thousands.add(text);
             if thousands.are_likely() {
                 return Err(self.doubt(text));

@@ -16,7 +16,7 @@ use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use ballpark_catalog::QUERY_HISTORY;
-use ballpark_cluster::{Caller, Coordinator, QueryRequest};
+use ballpark_cluster::{Caller, Coordinator};
 use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -28,7 +28,6 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::spawn_blocking;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::load::from_json;
 use super::{Authenticated, Refusal, sql_body};
@@ -41,8 +40,6 @@ use crate::whole::widely_known_columns;
 
 const SEGMENTS_AT_ONCE: usize = 4;
 const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
-/// The reader's right is looked at before each piece.
-const PIECE_BYTES: usize = 1 << 20;
 const PASS_EVERY: Duration = Duration::from_secs(2);
 
 /// An export holds a few segments, a batch and a row group. Those that might not fit beside the others wait.
@@ -132,31 +129,10 @@ pub async fn export(
         }
         Export::Sql(sql) => sql,
     };
-    let snapshot = gateway.coordinator.snapshot_to_read(false).await;
-    let snapshot = snapshot.inspect_err(|error| gateway.audit(&caller, "export", &sql).refused(error))?;
     let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
     let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));
-    let file = parquet((schema, Box::new(whole.into_pieces())), &caller)?;
-    let revocation = gateway.coordinator.revocation(QueryRequest::new(&sql), snapshot, caller);
-    Ok(reply(until_refused(file, revocation), is_behind))
-}
-
-/// The refusal has a task of its own, so that it is looked for while the client takes nothing.
-fn until_refused(
-    file: impl Stream<Item = Result<Bytes>>,
-    refusal: impl Future<Output = Error> + Send + 'static,
-) -> impl Stream<Item = Result<Bytes>> {
-    let refusal = AbortOnDropHandle::new(tokio::spawn(refusal));
-    async_stream::stream! {
-        for await bytes in file {
-            if refusal.is_finished() {
-                yield Err(refusal.await.unwrap_or_else(Error::bug));
-                return;
-            }
-            yield bytes;
-        }
-    }
+    Ok(reply(parquet((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
 }
 
 fn reply(file: impl Stream<Item = Result<Bytes>> + Send + 'static, is_history_behind: bool) -> Response {
@@ -261,11 +237,7 @@ fn encode(
         let (turn, (sender, mut chunks)) = (turn(&share).await?, mpsc::channel(1));
         let writing = spawn_blocking(move || (write(writer, batches, &sender), turn, own).0);
         while let Some(chunk) = chunks.recv().await {
-            let mut rest = Bytes::from(chunk);
-            while rest.len() > PIECE_BYTES {
-                yield rest.split_to(PIECE_BYTES);
-            }
-            yield rest;
+            yield chunk.into();
         }
         writing.await.map_err(Error::bug)??;
     }

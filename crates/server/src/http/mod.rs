@@ -151,13 +151,11 @@ async fn query(
         }
     }
     let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?;
-    let require_welcome = gateway.welcome_check(caller);
     let (media_type, body) = match asked.get(header::ACCEPT).is_some_and(|kind| kind == arrow::MEDIA_TYPE) {
-        true => (arrow::MEDIA_TYPE, Body::from_stream(arrow::frames(updates, require_welcome))),
-        false => (
-            "application/x-ndjson",
-            Body::from_stream(render::lines(updates, require_welcome).map(Ok::<Bytes, Infallible>)),
-        ),
+        true => (arrow::MEDIA_TYPE, Body::from_stream(arrow::frames(updates))),
+        false => {
+            ("application/x-ndjson", Body::from_stream(render::lines(updates).map(Ok::<Bytes, Infallible>)))
+        }
     };
     let headers = [
         (header::CONTENT_TYPE, media_type),

@@ -668,18 +668,8 @@ impl Conversation {
         });
     }
 
-    /// The first is sent whatever comes, since it may tell of a change that has taken effect.
-    fn pieces(&self, rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
-        const ROWS_AT_A_TIME: usize = 1024;
-        let (cancel, require_welcome) = (self.cancel.clone(), self.session.welcome_check());
-        let pieces = ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME).enumerate();
-        pieces.map(
-            move |(at, piece)| if at == 0 { piece } else { cancel.check().and(require_welcome()).and(piece) },
-        )
-    }
-
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
-        for piece in self.pieces(rows) {
+        for piece in pieces(rows, self.cancel.clone()) {
             let piece = piece?;
             values::require_no_zero_bytes(&piece, formats)?;
             for row in values::rows(&piece, formats, self.session.zone()?.as_ref())? {
@@ -696,7 +686,7 @@ impl Conversation {
         self.wire.send(Out::CopyOutResponse(response)).await?;
         let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
         let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
-        for piece in self.pieces(rows) {
+        for piece in pieces(rows, self.cancel.clone()) {
             for row in values::rows(&piece?, &[code], self.session.zone()?.as_ref())? {
                 self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
             }
@@ -715,6 +705,13 @@ fn after(rows: &RecordBatch, count: usize) -> RecordBatch {
         0 => RecordBatch::new_empty(rows.schema()),
         rest => rows.slice(count, rest),
     }
+}
+
+/// The first is sent whatever comes, since it may tell of a change that has taken effect.
+fn pieces(rows: &RecordBatch, cancel: Cancel) -> impl Iterator<Item = Result<RecordBatch>> {
+    const ROWS_AT_A_TIME: usize = 1024;
+    let pieces = ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME).enumerate();
+    pieces.map(move |(at, piece)| if at == 0 { piece } else { cancel.check().and(piece) })
 }
 
 /// The places of a decimal may follow a parameter's value, and JDBC reads all later rows by what it is told once. So with

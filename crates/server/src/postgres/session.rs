@@ -190,12 +190,6 @@ impl Session {
         self.gateway.require_not_shut_out(&self.gateway.authenticate(&self.token)?, "FETCH")
     }
 
-    /// As [`Gateway::welcome_check`]. An answer of one piece never calls it, and so pays nothing.
-    pub fn welcome_check(&self) -> impl Fn() -> Result<()> + use<> {
-        let (gateway, token) = (self.gateway.clone(), self.token.clone());
-        move || gateway.welcome_check(gateway.authenticate(&token)?)()
-    }
-
     /// The columns that running the statement would give, if it gives rows.
     pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
         let caller = self.caller(Next::More)?;

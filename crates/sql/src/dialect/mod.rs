@@ -78,7 +78,7 @@ pub use hyperbolic::Hyperbolic;
 pub use json::{Json, compact_json};
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
-pub use lossless::{Lossless, outgrows_float};
+pub use lossless::{AMOUNT_PLACES, Lossless, outgrows_float};
 pub(crate) use numbers::{follow_numbers, label_of};
 pub use operands::Operands;
 use picks::Pick;

@@ -30,7 +30,6 @@ pub fn parse(records: &Records, bound: &[Option<usize>], assembly: &Assembly) ->
         let parsed = values::parse(records.column(field), column);
         let parsed = parsed.map_err(|misfit| misfit.in_rows_from(records.first_row, column))?;
         column.check_values(records.column(field).flatten())?;
-        column.check_thousands(records.column(field).flatten())?;
         if assembly.reading.options.text.trim_spaces.is_none() {
             column.check_spaces(records.column(field).flatten())?;
         }

@@ -127,9 +127,6 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
         [SqlOption::KeyValue { key, value }] if normalize(key) == "newest_day" => {
             return confirm_newest_day(table, &text_of(value).unwrap_or_default());
         }
-        [SqlOption::KeyValue { key, value }] if normalize(key) == "counted_days" => {
-            return set_counted_days(table, &text_of(value).unwrap_or_default());
-        }
         [SqlOption::KeyValue { key, value }] if normalize(key) == "retention" => match text_of(value) {
             None if value.to_string() != "NULL" => return Err(unsupported(FORM)),
             retention => retention,
@@ -166,25 +163,11 @@ fn retain(table: &Arc<Table>, options: &[SqlOption], snapshot: &Snapshot) -> Res
 /// An admin's word that the table's rows up to this day are rightly dated, so that its retention may count from them.
 /// Whoever runs it moves the day back to the last of those rows.
 fn confirm_newest_day(table: &Table, date: &str) -> Result<Write> {
-    let no_date = || Error::user("bad_value", "newest_day takes a date, such as '2026-04-01'");
-    let day = day_of(date).ok_or_else(no_date)?;
-    let reckoning = Reckoning { day, jumped_to: Some(day), ..Reckoning::default() };
+    let no_date = |_| Error::user("bad_value", "newest_day takes a date, such as '2026-04-01'");
+    let day = Date32Type::from_naive_date(date.parse().map_err(no_date)?).into();
+    let reckoning = Reckoning { day, ..Reckoning::default() };
     let outcome = format!("the retention of {} may count back from {date}", table.name);
     Ok(Write::Define { change: Change::Reckon { table_id: table.id, reckoning }, outcome })
-}
-
-/// A restore puts back the days that a retention has counted from, whether or not they still have rows.
-fn set_counted_days(table: &Table, dates: &str) -> Result<Write> {
-    let days: Option<Vec<_>> = dates.split_whitespace().map(day_of).collect();
-    let no_dates =
-        || Error::user("bad_value", "counted_days takes dates in order, such as '2026-03-01 2026-04-01'");
-    let reckoning = days.filter(|days| days.is_sorted()).and_then(Reckoning::through).ok_or_else(no_dates)?;
-    let outcome = format!("the retention of {} counts back from the last of those days", table.name);
-    Ok(Write::Define { change: Change::Reckon { table_id: table.id, reckoning }, outcome })
-}
-
-fn day_of(date: &str) -> Option<i64> {
-    Some(Date32Type::from_naive_date(date.parse().ok()?).into())
 }
 
 /// An admin's view lends whatever bears the names in it. One that was made of a more open name was not meant to share this table.

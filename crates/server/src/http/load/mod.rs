@@ -1,7 +1,6 @@
 //! The routes by which rows come in, and by which a load is taken back.
 
 mod ipc;
-mod spill;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -104,7 +103,7 @@ async fn load(
     Extension(visitor): Extension<Arc<Visitor>>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    let mut reader = ipc::Reader::new(body, visitor.hold(), gateway.coordinator.dir.clone());
+    let mut reader = ipc::Reader::new(body, visitor.hold());
     let reading = async {
         caller.require(Role::Loader, "load")?;
         let request = request(table.clone(), options)?;
